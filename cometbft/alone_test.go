@@ -6,41 +6,26 @@ import (
 	"testing"
 	"time"
 
-	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/libs/protoio"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/conn"
 	typespb "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cometbft/cometbft/proxy"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/cometbft"
-	"github.com/larkcast/larkcast/cometbft/internal/testnet"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
 const initialHeight = 1000
 
-// alone runs a chain's only validator in this process. It waits 2 s before each height.
+// alone runs a chain's only validator. It waits 2 s before each height.
 func alone(t *testing.T) *cometbft.Node {
-	t.Parallel()
-	nodes, err := testnet.Create(testnet.Plan{Dir: t.TempDir(), Validators: 1, Addresses: []string{nodetest.Address(t)}})
-	must(t, err)
-	n := nodes[0]
-	genesis, err := types.GenesisDocFromFile(n.Comet.Genesis)
-	must(t, err)
-	genesis.InitialHeight, n.Comet.Consensus.TimeoutCommit = initialHeight, 2*time.Second
-	must(t, genesis.SaveAs(n.Comet.Genesis))
-	node, err := cometbft.Start(t.Context(), cometbft.Config{
-		Comet: n.Comet, App: proxy.NewLocalClientCreator(abci.NewBaseApplication()),
-		Larkcast: larkcast.Config{DataDir: n.DataDir(), NetworkFile: n.NetworkFile, Listen: n.Listen, NoPortMapping: true},
-	})
-	must(t, err)
-	t.Cleanup(func() { must(t, node.Close()) })
-	return node
+	e := embed(t, 1, 1)
+	e.nodes[0].Comet.Consensus.TimeoutCommit = 2 * time.Second
+	e.editGenesis(func(g *types.GenesisDoc) { g.InitialHeight = initialHeight })
+	return e.run()
 }
 
 func TestAPrecommitFromBeforeTheFirstHeightIsIgnored(t *testing.T) {

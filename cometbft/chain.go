@@ -144,3 +144,18 @@ func (c *chain) lists(key larkcast.Key) bool {
 	_, ok := c.members[key]
 	return ok
 }
+
+// waiveQuorum is for a node that has seen two thirds of the voting power decide a block. Larkcast's own quorum counts nodes,
+// of which most may be full nodes that stay away. It guards against a number that is signed twice, which consensus does not mind.
+func (n *Node) waiveQuorum() {
+	if n.lark.Ready() == nil {
+		return
+	}
+	status, err := n.lark.Status()
+	if slices.ContainsFunc(status.Notes, func(note larkcast.Note) bool { return note.Code == "no_quorum" }) {
+		err = n.lark.ForceReady(n.ctx)
+	}
+	if err != nil {
+		n.log.Error("Cannot make Larkcast ready", "err", err)
+	}
+}

@@ -1,10 +1,29 @@
 package cometbft
 
+import (
+	"testing"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+// CountPositions returns how many positions a start would resume from.
+func CountPositions(t *testing.T, node *larkcast.Node) int {
+	heads, err := headsOf(node)
+	nodetest.Must(t, err)
+	kept, err := loadPositions(node.DataDir(), heads)
+	nodetest.Must(t, err)
+	return len(kept)
+}
+
 var (
 	StartLarkcast = &startLarkcast
 	EncodeVote    = encodeVote
 	Take          = (*Node).take
 )
+
+// Swap is a search in which a peer is swapped.
+func (n *Node) Swap() { n.peers.refill(true) }
 
 const (
 	CatchUpService, PeerService, LightService = catchUpService, peerService, lightService

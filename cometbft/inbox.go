@@ -62,15 +62,16 @@ type partialVote struct {
 	pieces [][]byte
 }
 
-func newInbox(n *Node) (*inbox, error) {
-	stored, err := loadPositions(n.lark.DataDir())
+func newInbox(n *Node, heads map[larkcast.Key]uint64) (*inbox, error) {
+	stored, err := loadPositions(n.lark.DataDir(), heads)
 	return &inbox{
-		Node: n, to: n.consensus, stepped: make(chan struct{}, 1), arrived: make(chan func(), 64),
+		Node: n, stepped: make(chan struct{}, 1), arrived: make(chan func(), 64),
 		voters: map[larkcast.Key]*voter{}, proposals: map[larkcast.Key][]*proposal{}, positions: stored,
 	}, err
 }
 
-func (in *inbox) start() {
+func (in *inbox) start(to consumer) {
+	in.to = to
 	from, unsaved := maps.Clone(in.positions), make(chan positions, 1)
 	in.spawn(func() error { return in.readBlocks(from) })
 	in.spawn(in.readVotes)
@@ -200,7 +201,7 @@ func (from *voter) add(v larkcast.Vote) (whole *types.Vote, dropped int) {
 }
 
 func (in *inbox) loop(unsaved chan<- positions) error {
-	save, begun := time.Tick(time.Second), false
+	save, first := time.Tick(time.Second), int64(0) // the height at which consensus began
 	for {
 		select {
 		case apply := <-in.arrived:
@@ -217,20 +218,24 @@ func (in *inbox) loop(unsaved chan<- positions) error {
 		if in.comet.ConsensusReactor().WaitSync() {
 			continue
 		}
-		if !begun {
-			begun = true
+		rs := in.consensus.GetRoundState()
+		if first == 0 {
+			first = rs.Height
 			go func() {
 				in.consensus.Wait()
 				in.fail(errors.New("consensus has halted: see CometBFT's log"))
 				close(in.halted)
 			}()
 		}
-		rs := in.consensus.GetRoundState()
 		if rs.Height > in.chain.current() {
 			if err := in.advance(); err != nil {
 				return err
 			}
 			maps.DeleteFunc(in.voters, func(key larkcast.Key, _ *voter) bool { return !in.chain.lists(key) })
+			in.askHeights()
+			if rs.Height > first {
+				in.waiveQuorum()
+			}
 		}
 		in.release(rs.Height)
 		if err := errors.Join(in.giveProposals(rs), in.giveVotes(rs)); err != nil {

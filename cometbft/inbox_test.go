@@ -34,7 +34,7 @@ func TestTheVotesCanChooseASibling(t *testing.T) {
 	t.Parallel()
 	members, ctx := nodetest.Running(t, 4), nodetest.Context(t)
 	producer, key := members[0], members[0].Key()
-	in, err := newInbox(&Node{lark: members[1].Node, ctx: ctx, log: log.NewNopLogger()})
+	in, err := newInbox(&Node{lark: members[1].Node, ctx: ctx, log: log.NewNopLogger()}, nil)
 	nodetest.Must(t, err)
 	var got recorder
 	in.to = &got

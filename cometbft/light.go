@@ -64,20 +64,28 @@ func lightServers(c *config.StateSyncConfig) ([]larkcast.Key, error) {
 	return keys, nil
 }
 
-// forwardLight returns a URL for each server, since the light client takes nothing else. Each is a Unix socket that leads to a stream.
-// It waits until the first server can be reached, because CometBFT gives up on it after 10 s.
-func (n *Node) forwardLight(ctx context.Context, servers []larkcast.Key) (urls []string, err error) {
-	for {
-		stream, err := n.lark.Dial(ctx, servers[0], lightService)
+// awaitServer returns the index of a server that can be reached. CometBFT would give up before a new node has joined the network.
+func (n *Node) awaitServer(ctx context.Context, servers []larkcast.Key) (int, error) {
+	for i := 0; ; i = (i + 1) % len(servers) {
+		stream, err := n.lark.Dial(ctx, servers[i], lightService)
 		if err == nil {
 			stream.Close()
-			break
+			return i, nil
 		}
-		n.log.Info("Waiting for the first of the rpc_servers", "err", err)
+		n.log.Info("Waiting for one of the rpc_servers", "key", servers[i], "err", err)
 		if !pause(ctx, stallTime) {
-			return nil, fmt.Errorf("the first of the rpc_servers, %v: %w", servers[0], err)
+			return 0, fmt.Errorf("none of the rpc_servers can be reached: %w", err)
 		}
 	}
+}
+
+// forwardLight returns a URL for each server, since the light client takes nothing else. Each is a Unix socket that leads to a stream.
+func (n *Node) forwardLight(ctx context.Context, servers []larkcast.Key) (urls []string, err error) {
+	first, err := n.awaitServer(ctx, servers)
+	if err != nil {
+		return nil, err
+	}
+	servers[0], servers[first] = servers[first], servers[0]
 	dir, err := os.MkdirTemp("", "larkcast-light") // a data folder's path may be too long for a socket
 	if err != nil {
 		return nil, err

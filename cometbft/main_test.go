@@ -55,10 +55,14 @@ type chain struct {
 }
 
 func newChain(t *testing.T, nodes, extension int) *chain {
+	return planChain(t, nodes, testnet.Plan{Validators: 4, Extension: extension})
+}
+
+func planChain(t *testing.T, nodes int, plan testnet.Plan) *chain {
 	t.Parallel()
 	dir, err := os.MkdirTemp("", "chain") // t.TempDir is too long for a socket
 	must(t, err)
-	plan := testnet.Plan{Dir: dir, Validators: 4, Extension: extension}
+	plan.Dir = dir
 	for range nodes {
 		plan.Addresses = append(plan.Addresses, nodetest.Address(t))
 	}
@@ -149,6 +153,12 @@ func (c *chain) awaitValue(node int, key, value string) {
 
 // plain runs Larkcast alone in a node's place, with that node's validator key.
 func (c *chain) plain(node int) *larkcast.Node {
+	lark := c.startPlain(node)
+	must(c.t, lark.WaitReady(c.ctx))
+	return lark
+}
+
+func (c *chain) startPlain(node int) *larkcast.Node {
 	n := c.nodes[node]
 	lark, err := larkcast.Start(c.ctx, larkcast.Config{
 		DataDir: n.DataDir(), NetworkFile: n.NetworkFile, Listen: n.Listen, NoPortMapping: true,
@@ -156,6 +166,5 @@ func (c *chain) plain(node int) *larkcast.Node {
 	})
 	must(c.t, err)
 	c.t.Cleanup(func() { lark.Close() })
-	must(c.t, lark.WaitReady(c.ctx))
 	return lark
 }

@@ -3,108 +3,92 @@ package cometbft
 import (
 	"context"
 	"errors"
-	"math"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/mempool"
-	"github.com/cometbft/cometbft/p2p"
-	mempoolpb "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/larkcast/larkcast"
 )
 
-// Topic carries the chain's transactions, one in each message. Any Larkcast node can post to it, without running CometBFT.
+// Topic is the way into the mempools for Larkcast nodes that do not run CometBFT, with one transaction in each message.
+// Between mempools, CometBFT's own reactor carries transactions, since it keeps their order and offers none that is committed.
 const Topic = "cometbft.txs.1"
 
-const (
-	// topicSender is the number that the mempool gives its first peer, which is the topic.
-	// The reactor sends no transaction back to its sender.
-	topicSender = 1
-	// A topic is best effort, so the oldest transactions are posted again while they wait.
-	repostPause, maxReposts = 10 * time.Second, 256
-)
+// topicMemory is how long a topic takes equal bytes only once.
+const topicMemory = 2 * time.Minute
 
-// topicPeer stands for the whole network before the mempool reactor.
-type topicPeer struct {
-	*basePeer
-	node *Node
-}
-
-func (p topicPeer) TrySend(e p2p.Envelope) bool { return p.Send(e) }
-
-func (p topicPeer) Send(e p2p.Envelope) bool {
-	txs, ok := forTopic(e)
-	return !ok || p.node.lark.Post(p.node.ctx, Topic, txs...) == nil
-}
-
-// forTopic returns a message's transactions if the topic can carry them. Others go from peer to peer.
-func forTopic(e p2p.Envelope) ([][]byte, bool) {
-	m, ok := e.Message.(*mempoolpb.Txs)
-	return m.GetTxs(), ok && !slices.ContainsFunc(m.Txs, unfitForTopic)
-}
-
-func unfitForTopic(tx []byte) bool { return len(tx) == 0 || len(tx) > larkcast.MaxMessageSize }
-
-func (n *Node) shareTransactions() error {
-	reactor, ok := n.comet.MempoolReactor().(*mempool.Reactor)
-	if !ok { // the application has a mempool of its own
+// takeTransactions subscribes once the node can tell what has been committed lately, which the topic may still offer.
+// The mempool's cache knows only the blocks that this process has executed.
+func (n *Node) takeTransactions() error {
+	if _, ok := n.comet.MempoolReactor().(*mempool.Reactor); !ok { // the application has a mempool of its own
 		return nil
 	}
-	topic, err := n.lark.Subscribe(Topic, larkcast.TopicConfig{Judge: n.judgeTransactions})
+	for n.comet.ConsensusReactor().WaitSync() {
+		if !pause(n.ctx, pollPause) {
+			return nil
+		}
+	}
+	keys, since := n.committedSince(time.Now().Add(-topicMemory))
+	if !pause(n.ctx, time.Until(since.Add(topicMemory))) {
+		return nil
+	}
+	var committed atomic.Pointer[map[types.TxKey]bool]
+	committed.Store(&keys)
+	topic, err := n.lark.Subscribe(Topic, larkcast.TopicConfig{Judge: func(ctx context.Context, batch []larkcast.Message) ([]larkcast.Verdict, error) {
+		return n.judgeTransactions(ctx, batch, *committed.Load())
+	}})
 	if err != nil {
 		return err
 	}
-	peer := topicPeer{newBasePeer(n.lark.Key(), false), n}
-	peer.height.Store(math.MaxInt64)
-	reactor.AddPeer(reactor.InitPeer(peer))
-	n.spawn(func() error {
-		<-n.ctx.Done()
-		return errors.Join(peer.Stop(), topic.Close())
-	})
-	if n.comet.Config().Mempool.Broadcast {
-		n.spawn(n.repost)
-	}
-	return nil
+	pause(n.ctx, topicMemory)
+	committed.Store(new(map[types.TxKey]bool))
+	<-n.ctx.Done()
+	return topic.Close()
 }
 
-func (n *Node) repost() error {
-	var before map[types.TxKey]bool
-	for pause(n.ctx, repostPause) {
-		now := map[types.TxKey]bool{}
-		for _, tx := range n.comet.Mempool().ReapMaxTxs(maxReposts) {
-			key := tx.Key()
-			if now[key] = true; before[key] && !unfitForTopic(tx) {
-				if err := n.lark.Post(n.ctx, Topic, tx); err != nil {
-					n.log.Debug("Cannot post a transaction again", "err", err)
-				}
-			}
+// committedSince returns all transactions that were committed since some time. That is later than wanted if
+// state sync or pruning has left the node without the blocks. A block's time is that of its parent's commit.
+func (n *Node) committedSince(wanted time.Time) (keys map[types.TxKey]bool, since time.Time) {
+	keys, since = map[types.TxKey]bool{}, time.Now()
+	state := n.consensus.GetState()
+	for height := state.LastBlockHeight; height >= state.InitialHeight && since.After(wanted); height-- {
+		block := n.comet.BlockStore().LoadBlock(height)
+		if block == nil {
+			return keys, since
 		}
-		before = now
+		for _, tx := range block.Txs {
+			keys[tx.Key()] = true
+		}
+		since = block.Time
 	}
-	return nil
+	return keys, wanted
 }
 
 // judgeTransactions puts transactions in the mempool, and lets those travel on that the application takes.
-func (n *Node) judgeTransactions(ctx context.Context, batch []larkcast.Message) ([]larkcast.Verdict, error) {
+func (n *Node) judgeTransactions(ctx context.Context, batch []larkcast.Message, committed map[types.TxKey]bool) ([]larkcast.Verdict, error) {
 	type result struct {
 		index   int
 		verdict larkcast.Verdict
 	}
 	results := make(chan result, len(batch))
 	for i, m := range batch {
+		if committed[types.Tx(m.Data).Key()] {
+			results <- result{i, larkcast.Reject}
+			continue
+		}
 		err := n.comet.Mempool().CheckTx(m.Data, func(r *abci.ResponseCheckTx) {
 			if r.IsOK() {
 				results <- result{i, larkcast.Accept}
 			} else {
 				results <- result{i, larkcast.Reject}
 			}
-		}, mempool.TxInfo{SenderID: topicSender, SenderP2PID: peerID(m.From)})
+		}, mempool.TxInfo{SenderP2PID: peerID(m.From)})
 		if _, full := errors.AsType[mempool.ErrMempoolIsFull](err); full || errors.Is(err, mempool.ErrRecheckFull) {
 			results <- result{i, larkcast.NotYet}
-		} else if err != nil { // too large, or seen before: then it is committed, invalid or posted already
+		} else if err != nil { // too large, or seen before: then it is committed, invalid or on its way already
 			results <- result{i, larkcast.Reject}
 		}
 	}

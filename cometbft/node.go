@@ -1,6 +1,6 @@
 // Package cometbft runs an unmodified CometBFT node with Larkcast as its only network.
 //
-// Proposals travel as blocks, votes as urgent votes, and transactions on a topic. Block sync, state sync,
+// Proposals travel as blocks, and votes as urgent votes. Transactions, block sync, state sync,
 // evidence and the catch-up of a node that has missed something use streams. docs/cometbft.md is the manual.
 package cometbft
 
@@ -16,14 +16,18 @@ import (
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
+	"github.com/cometbft/cometbft/blocksync"
 	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/proxy"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
+	"github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/statesync"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/larkcast/larkcast"
@@ -67,6 +71,8 @@ type Node struct {
 	log       log.Logger
 	chain     chain
 	pool      *pool
+	peers     *peers
+	metrics   *p2p.Metrics
 	databases []dbm.DB
 
 	ctx     context.Context
@@ -82,7 +88,7 @@ type Node struct {
 // startLarkcast is a variable so that a test can shorten the retention.
 var startLarkcast = larkcast.Start
 
-// Start starts both nodes. With state sync it waits for the first of the rpc_servers. ctx bounds only the start.
+// Start starts both nodes. It waits for the genesis time, and with state sync for one of the rpc_servers. ctx bounds only the start.
 func Start(ctx context.Context, c Config) (_ *Node, err error) {
 	if c.Comet == nil || c.App == nil {
 		return nil, fmt.Errorf("%w: Config needs Comet and App", larkcast.ErrInvalid)
@@ -121,9 +127,17 @@ func Start(ctx context.Context, c Config) (_ *Node, err error) {
 	if n.lark, err = startLarkcast(ctx, c.Larkcast); err != nil {
 		return nil, err
 	}
-	own := withoutTCP(c.Comet)
+	heads, err := headsOf(n.lark) // before peers have refilled a store that was removed
+	if err != nil {
+		return nil, err
+	}
+	in, err := newInbox(n, heads)
+	if err != nil {
+		return nil, err
+	}
+	own := withoutTCP(c.Comet, c.Larkcast.PrivatePeers)
 	n.comet, err = node.NewNodeWithContext(ctx, own, c.Validator, nodeKey, c.App, node.DefaultGenesisDocProviderFunc(own),
-		n.openDatabase, node.DefaultMetricsProvider(own.Instrumentation), c.Logger)
+		n.openDatabase, n.sharedMetrics(own.Instrumentation), c.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -138,25 +152,48 @@ func Start(ctx context.Context, c Config) (_ *Node, err error) {
 	if !slices.ContainsFunc(c.Larkcast.Signers, func(s crypto.Signer) bool { return ed25519.PublicKey(n.key[:]).Equal(s.Public()) }) {
 		return nil, fmt.Errorf("%w: the validator's key must be Ed25519, and among Larkcast.Signers", larkcast.ErrInvalid)
 	}
+	genesis := n.comet.GenesisDoc()
+	if err := claimFolder(n.lark.DataDir(), genesis, len(heads) > 0); err != nil {
+		return nil, err
+	}
+	if wait := time.Until(genesis.GenesisTime); wait > 0 {
+		n.log.Info("Waiting for the genesis time", "time", genesis.GenesisTime)
+		if !pause(ctx, wait) {
+			return nil, fmt.Errorf("waiting for the genesis time: %w", ctx.Err())
+		}
+	}
 	if n.consensus.GetState().LastBlockHeight == 0 && len(servers) > 0 {
 		if own.StateSync.RPCServers, err = n.forwardLight(ctx, servers); err != nil {
 			return nil, err
 		}
 	}
-	if err := n.run(env, c.Comet.P2P); err != nil {
+	if err := n.run(env, in, c.Comet.P2P); err != nil {
 		return nil, err
 	}
 	return n, nil
 }
 
 // withoutTCP returns a copy with which CometBFT dials nobody. It always listens, so it gets a loopback port that admits no peer.
-func withoutTCP(c *config.Config) *config.Config {
+// A sentry's private peers are exempt from the limits on peers.
+func withoutTCP(c *config.Config, private []larkcast.Key) *config.Config {
 	own := *c
 	own.StateSync = new(*c.StateSync)
 	own.P2P = config.DefaultP2PConfig()
 	own.P2P.RootDir, own.P2P.ListenAddress = c.P2P.RootDir, "tcp://127.0.0.1:0"
 	own.P2P.PexReactor, own.P2P.MaxNumInboundPeers, own.P2P.MaxNumOutboundPeers = false, 0, 0
+	for _, key := range private {
+		own.P2P.UnconditionalPeerIDs += string(peerID(key)) + ","
+	}
 	return &own
+}
+
+// sharedMetrics lets this package count its peers where CometBFT counts its own.
+func (n *Node) sharedMetrics(c *config.InstrumentationConfig) node.MetricsProvider {
+	return func(chainID string) (*consensus.Metrics, *p2p.Metrics, *mempool.Metrics, *state.Metrics, *proxy.Metrics, *blocksync.Metrics, *statesync.Metrics) {
+		steps, peers, pool, states, calls, blocks, snapshots := node.DefaultMetricsProvider(c)(chainID)
+		n.metrics = peers
+		return steps, peers, pool, states, calls, blocks, snapshots
+	}
 }
 
 // refuseTCP filters the peers that the switch itself connects, as it does for the RPC's dial_peers.
@@ -182,12 +219,8 @@ func (n *Node) openDatabase(c *config.DBContext) (dbm.DB, error) {
 	return db, nil
 }
 
-func (n *Node) run(env *rpccore.Environment, limits *config.P2PConfig) error {
+func (n *Node) run(env *rpccore.Environment, in *inbox, limits *config.P2PConfig) error {
 	if err := n.advance(); err != nil {
-		return err
-	}
-	in, err := newInbox(n)
-	if err != nil {
 		return err
 	}
 	if err := n.watchConsensus(in.stepped); err != nil {
@@ -196,11 +229,9 @@ func (n *Node) run(env *rpccore.Environment, limits *config.P2PConfig) error {
 	if err := n.comet.Start(); err != nil {
 		return err
 	}
-	in.start()
+	in.start(n.consensus)
 	n.spawn(n.keepUp)
-	if err := n.shareTransactions(); err != nil { // before any other peer: see topicSender
-		return err
-	}
+	n.spawn(n.takeTransactions)
 	return errors.Join(n.serveCatchUp(), n.serveLight(env), n.connectPeers(limits))
 }
 

@@ -21,7 +21,8 @@ const positionsFile = "cometbft-positions.json"
 // positions says how far the node has got with each producer's proposals.
 type positions map[larkcast.Key]larkcast.Position
 
-func loadPositions(dir string) (positions, error) {
+// loadPositions returns none if they are ahead of the node. Then the store that they came from is gone, and its numbers may be used again.
+func loadPositions(dir string, heads map[larkcast.Key]uint64) (positions, error) {
 	path, p := filepath.Join(dir, positionsFile), positions{}
 	var list []larkcast.Position
 	text, err := os.ReadFile(path)
@@ -32,6 +33,9 @@ func loadPositions(dir string) (positions, error) {
 		return nil, fmt.Errorf("%s, which is safe to remove: %w", path, err)
 	}
 	for _, position := range list {
+		if position.Seq > heads[position.Producer] {
+			return positions{}, nil
+		}
 		p[position.Producer] = position
 	}
 	return p, nil

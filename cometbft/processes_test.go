@@ -54,8 +54,8 @@ func TestAnUnlistedNodesTransactionsAreCommittedAndMakeItAValidator(t *testing.T
 	}
 }
 
-func TestANewNodeJoinsByStateSync(t *testing.T) {
-	c := newChain(t, 5, 100)
+func TestANewNodeJoinsByStateSyncThoughItsFirstServerIsDown(t *testing.T) {
+	c := newChain(t, 6, 100)
 	c.start(0, 1, 2, 3)
 	trusted := c.await(0, 1, nil)
 	large := strings.Repeat("x", 300_000) // several chunks
@@ -65,7 +65,7 @@ func TestANewNodeJoinsByStateSync(t *testing.T) {
 
 	sync := c.nodes[4].Comet.StateSync
 	sync.Enable, sync.TrustHeight, sync.TrustHash, sync.DiscoveryTime = true, trusted.Height, trusted.Hash, 5*time.Second
-	sync.RPCServers = []string{c.nodes[0].Key.String(), c.nodes[1].Key.String()}
+	sync.RPCServers = []string{c.nodes[5].Key.String(), c.nodes[0].Key.String(), c.nodes[1].Key.String()}
 	c.start(4)
 	c.await(4, 1, func(commit testnet.Commit) bool { return commit.Stats.Proposals > 5 })
 	if first := c.nodes[4].Commits()[0].Height; first < before.Height-12 {

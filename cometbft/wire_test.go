@@ -140,7 +140,7 @@ func FuzzCatchUp(f *testing.F) {
 	open := &cstypes.RoundState{Height: 7, Proposal: p, ProposalBlockParts: parts, Votes: cstypes.NewHeightVoteSet("", 7, validators)}
 	answerTo := func(r io.Reader) *bytes.Buffer {
 		var out bytes.Buffer
-		if asked, err := readRequest(r); err == nil {
+		if asked, err := readRequest(bufio.NewReader(r)); err == nil {
 			a := answer{request: asked, w: bufio.NewWriter(&out)}
 			a.open(open)
 			a.w.Flush()
@@ -149,6 +149,7 @@ func FuzzCatchUp(f *testing.F) {
 	}
 	for _, rs := range []*cstypes.RoundState{{Height: 7, Step: cstypes.RoundStepPropose}, {Height: 7, ProposalBlockParts: types.NewPartSetFromHeader(parts.Header())}} {
 		var request bytes.Buffer
+		rs.Votes = open.Votes
 		nodetest.Must(f, writeRequest(&request, rs))
 		f.Add(request.Bytes())
 		f.Add(answerTo(&request).Bytes())

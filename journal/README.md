@@ -126,7 +126,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [publish-window](publish-window.md) | blocks that wait their turn, and making overload reach the caller |
 | [api-memory](api-memory.md) | bounding what all clients together can take |
 | [sidecar](sidecar.md) | judges that may be slow, an outside signer, and bans |
-| [cometbft](cometbft.md) | CometBFT with no other network, and against its own layer at its best |
+| [cometbft](cometbft.md) † | CometBFT with no other network, and against its own layer at its best |
+| [cometbft-transactions](cometbft-transactions.md) | why a topic is no mempool, and what CometBFT's own reactor costs |
 | [topics](topics.md) | offering and pulling messages, sends against time, ranks for loud posters, receipts, and neighbours that withhold |
 | [streams](streams.md) | QUIC inside the sessions, rates that the receiver grants, and finding providers |
 | [retention-setting](retention-setting.md) | why retention is in the network file, and its limits |

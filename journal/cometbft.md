@@ -1,5 +1,7 @@
 # CometBFT with no other network
 
+Transactions have since [left the topic](cometbft-transactions.md).
+
 ## The problem
 
 A trial ran CometBFT's proposals and votes over Larkcast, but could not drop CometBFT's own layer. An unlisted node's transactions were refused,

@@ -1,0 +1,176 @@
+package cometbft_test
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/proxy"
+	"github.com/cometbft/cometbft/types"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/cometbft"
+	"github.com/larkcast/larkcast/cometbft/internal/testnet"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+// embedded is a chain whose first node runs in this process.
+type embedded struct {
+	*chain
+	config cometbft.Config
+}
+
+func embed(t *testing.T, validators, nodes int) *embedded {
+	c := planChain(t, nodes, testnet.Plan{Validators: validators})
+	n := c.nodes[0]
+	n.Comet.RPC.ListenAddress = ""
+	return &embedded{c, cometbft.Config{
+		Comet: n.Comet, App: proxy.NewLocalClientCreator(abci.NewBaseApplication()),
+		Larkcast: larkcast.Config{DataDir: n.DataDir(), NetworkFile: n.NetworkFile, Listen: n.Listen, NoPortMapping: true},
+	}}
+}
+
+func (e *embedded) editGenesis(edit func(*types.GenesisDoc)) {
+	genesis, err := types.GenesisDocFromFile(e.config.Comet.Genesis)
+	must(e.t, err)
+	edit(genesis)
+	must(e.t, genesis.SaveAs(e.config.Comet.Genesis))
+}
+
+func (e *embedded) run() *cometbft.Node {
+	node, err := cometbft.Start(e.ctx, e.config)
+	must(e.t, err)
+	e.t.Cleanup(func() { must(e.t, node.Close()) })
+	return node
+}
+
+// offer has a plain node offer a service. Its callers are kept waiting.
+func (e *embedded) offer(node int, service string) <-chan net.Conn {
+	l, err := e.startPlain(node).Listen(service)
+	must(e.t, err)
+	callers := make(chan net.Conn, 1000)
+	go func() {
+		for c, err := l.Accept(); err == nil; c, err = l.Accept() {
+			callers <- c
+		}
+	}()
+	return callers
+}
+
+// awaitProposals waits until Larkcast has some more of the node's proposals.
+func awaitProposals(t *testing.T, node *cometbft.Node, more uint64) {
+	t.Helper()
+	head := func() uint64 {
+		status, err := node.Larkcast().Status()
+		must(t, err)
+		return status.Heads[0].Seq
+	}
+	wanted := head() + more
+	nodetest.Until(t, "proposals are broadcast", func() bool { return head() >= wanted })
+}
+
+func TestAFullSentryAdmitsAndCountsItsValidator(t *testing.T) {
+	e := embed(t, 1, 3)
+	metrics := e.config.Comet.Instrumentation
+	metrics.Prometheus, metrics.PrometheusListenAddr, metrics.Namespace = true, "", "test"+rand.Text()
+	e.config.Comet.P2P.MaxNumInboundPeers, e.config.Larkcast.PrivatePeers = 1, []larkcast.Key{e.nodes[2].Key}
+	node := e.run()
+	for i := 1; i <= 2; i++ {
+		stream, err := e.plain(i).Dial(e.ctx, e.nodes[0].Key, cometbft.PeerService)
+		must(t, err)
+		defer stream.Close()
+		nodetest.Until(t, "the peer is admitted", func() bool { return node.Comet().Switch().Peers().Size() == i })
+	}
+	nodetest.Until(t, "the metric counts two peers", func() bool {
+		families, err := prometheus.DefaultGatherer.Gather()
+		must(t, err)
+		for _, f := range families {
+			if f.GetName() == metrics.Namespace+"_p2p_peers" {
+				return f.GetMetric()[0].GetGauge().GetValue() == 2
+			}
+		}
+		return false
+	})
+}
+
+func TestANodeWithAllItsPeersSwapsOne(t *testing.T) {
+	e := embed(t, 1, 3)
+	e.config.Comet.P2P.MaxNumOutboundPeers = 1
+	node := e.run()
+	for i := 1; i <= 2; i++ {
+		e.offer(i, cometbft.PeerService)
+		nodetest.Until(t, "the newest provider is the only peer", func() bool {
+			if peers := node.Comet().Switch().Peers().List(); len(peers) == 1 && peers[0].RemoteAddr() == larkcast.PeerAddr(e.nodes[i].Key) {
+				return true
+			}
+			node.Swap()
+			return false
+		})
+	}
+}
+
+func TestAStalledNodeAsksBeyondItsPeers(t *testing.T) {
+	e := embed(t, 1, 2)
+	e.config.Comet.Consensus.CreateEmptyBlocks = false // so consensus stands still
+	e.run()
+	callers := e.offer(1, cometbft.CatchUpService)
+	nodetest.Until(t, "a node that is no peer is asked", func() bool { return len(callers) > 0 })
+}
+
+func TestValidatorsBroadcastThoughMostFullNodesStayAway(t *testing.T) {
+	e := embed(t, 1, 6)
+	node := e.run()
+	var full []*larkcast.Node
+	for i := 1; i < len(e.nodes); i++ {
+		full = append(full, e.startPlain(i))
+	}
+	nodetest.Until(t, "all nodes know each other", func() bool {
+		return !slices.ContainsFunc(append(full[:1:1], node.Larkcast()), func(n *larkcast.Node) bool {
+			status, err := n.Status()
+			return err != nil || !status.Ready || status.Peers.Contacts < len(full)
+		})
+	})
+	must(t, node.Close())
+	for _, n := range full {
+		must(t, n.Close())
+	}
+	e.startPlain(1)
+	awaitProposals(t, e.run(), 3)
+}
+
+func TestARelaunchNeedsAnEmptyStoreAndDropsItsPositions(t *testing.T) {
+	e := embed(t, 1, 2)
+	node, dir := e.run(), e.config.Larkcast.DataDir
+	other := e.plain(1)
+	awaitProposals(t, node, 3)
+	nodetest.Until(t, "a position is saved", func() bool { return cometbft.CountPositions(t, node.Larkcast()) > 0 })
+	must(t, errors.Join(node.Close(), other.Close()))
+
+	e.config.Comet.DBPath = "relaunched"
+	e.editGenesis(func(g *types.GenesisDoc) { g.ChainID += "-2" })
+	if _, err := cometbft.Start(e.ctx, e.config); !errors.Is(err, larkcast.ErrInvalid) {
+		t.Fatalf("a start on the old chain's proposals gave %v", err)
+	}
+	must(t, os.RemoveAll(filepath.Join(dir, "store")))
+	if kept := cometbft.CountPositions(t, e.run().Larkcast()); kept > 0 {
+		t.Errorf("%d positions have outlived the store", kept)
+	}
+}
+
+func TestTheWaitForTheGenesisTimeEndsWithTheContext(t *testing.T) {
+	e := embed(t, 1, 1)
+	e.editGenesis(func(g *types.GenesisDoc) { g.GenesisTime = time.Now().Add(2 * time.Minute) })
+	ctx, cancel := context.WithTimeout(e.ctx, 2*time.Second)
+	defer cancel()
+	if _, err := cometbft.Start(ctx, e.config); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("the start gave %v", err)
+	}
+}

@@ -1,0 +1,85 @@
+package cometbft
+
+import (
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/libs/cmap"
+	"github.com/cometbft/cometbft/libs/service"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/conn"
+	"github.com/cometbft/cometbft/types"
+	"github.com/cosmos/gogoproto/proto"
+
+	"github.com/larkcast/larkcast"
+)
+
+func peerID(key larkcast.Key) p2p.ID { return p2p.PubKeyToID(ed25519.PubKey(key[:])) }
+
+// sourceID names a sender to consensus. It is no peer's ID, since the consensus reactor panics at a peer that it was not given.
+func sourceID(key larkcast.Key) p2p.ID { return p2p.ID(key.String()) }
+
+// streamPeer is CometBFT's own multiplexed connection, on a stream in place of TCP. It has a key in place of an address.
+type streamPeer struct {
+	*service.BaseService
+	*cmap.CMap
+	key      larkcast.Key
+	id       p2p.ID
+	outbound bool
+	since    time.Time
+	metrics  *p2p.Metrics
+	channels *conn.MConnection
+	height   atomic.Int64
+	removed  atomic.Bool
+}
+
+func newStreamPeer(key larkcast.Key, outbound bool, metrics *p2p.Metrics) *streamPeer {
+	p := &streamPeer{CMap: cmap.NewCMap(), key: key, id: peerID(key), outbound: outbound, since: time.Now(), metrics: metrics}
+	p.BaseService = service.NewBaseService(nil, key.String(), p)
+	p.Set(types.PeerStateKey, p)
+	_ = p.Start() // only a second start fails
+	return p
+}
+
+// GetHeight tells the evidence and mempool reactors the height of the last block that the peer has stored.
+func (p *streamPeer) GetHeight() int64              { return p.height.Load() }
+func (p *streamPeer) ID() p2p.ID                    { return p.id }
+func (p *streamPeer) RemoteIP() net.IP              { return net.IPv4zero }
+func (p *streamPeer) RemoteAddr() net.Addr          { return larkcast.PeerAddr(p.key) }
+func (p *streamPeer) SocketAddr() *p2p.NetAddress   { return &p2p.NetAddress{ID: p.id, IP: net.IPv4zero} }
+func (p *streamPeer) IsOutbound() bool              { return p.outbound }
+func (p *streamPeer) IsPersistent() bool            { return false }
+func (p *streamPeer) SetRemovalFailed()             { p.removed.Store(true) }
+func (p *streamPeer) GetRemovalFailed() bool        { return p.removed.Load() }
+func (p *streamPeer) FlushStop()                    { _ = p.Stop() }
+func (p *streamPeer) CloseConn() error              { return nil }
+func (p *streamPeer) Status() conn.ConnectionStatus { return p.channels.Status() }
+func (p *streamPeer) NodeInfo() p2p.NodeInfo {
+	return p2p.DefaultNodeInfo{DefaultNodeID: p.id, Moniker: p.key.String()}
+}
+
+func (p *streamPeer) Send(e p2p.Envelope) bool    { return p.send(e, p.channels.Send) }
+func (p *streamPeer) TrySend(e p2p.Envelope) bool { return p.send(e, p.channels.TrySend) }
+
+func (p *streamPeer) send(e p2p.Envelope, write func(byte, []byte) bool) bool {
+	if e.ChannelID == consensus.StateChannel { // the consensus reactor tells all peers of the switch of each step
+		return true
+	}
+	if w, ok := e.Message.(p2p.Wrapper); ok {
+		e.Message = w.Wrap()
+	}
+	data, err := proto.Marshal(e.Message)
+	if err != nil || !write(e.ChannelID, data) {
+		return false
+	}
+	p.metrics.PeerSendBytesTotal.With(p.labels(e.ChannelID)...).Add(float64(len(data)))
+	return true
+}
+
+func (p *streamPeer) labels(channel byte) []string {
+	return []string{"peer_id", string(p.id), "chID", fmt.Sprintf("%#x", channel)}
+}

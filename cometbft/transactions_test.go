@@ -1,0 +1,67 @@
+package cometbft_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/cometbft"
+	"github.com/larkcast/larkcast/cometbft/internal/testnet"
+)
+
+// committed returns the keys of a node's transactions, in their order.
+func (c *chain) committed(node int) (keys []string) {
+	client := c.rpc(node)
+	for height := range c.await(node, 1, nil).Height {
+		result, err := client.Block(c.ctx, new(height+1))
+		must(c.t, err)
+		for _, tx := range result.Block.Txs {
+			key, _, _ := strings.Cut(string(tx), "=")
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func TestABacklogOfLargeAndSmallTransactionsIsCommittedInOrder(t *testing.T) {
+	c := planChain(t, 2, testnet.Plan{Validators: 1})
+	c.nodes[1].Comet.Mempool.ExperimentalMaxGossipConnectionsToNonPersistentPeers = 1
+	c.start(0, 1)
+	c.await(1, 2, nil)
+	must(t, c.nodes[0].Stop())
+	var sent []string
+	for i := range 600 {
+		value := "x"
+		if i%100 == 0 {
+			value = strings.Repeat(value, larkcast.MaxMessageSize)
+		}
+		sent = append(sent, fmt.Sprint(i))
+		c.submit(1, sent[i]+"="+value)
+	}
+	c.start(0)
+	c.awaitValue(1, sent[len(sent)-1], "x")
+	if got := c.committed(1); !slices.Equal(got, sent) {
+		t.Errorf("the chain has %v", got)
+	}
+}
+
+func TestTheTopicBringsNoCommittedTransactionBackAfterARestart(t *testing.T) {
+	c := planChain(t, 3, testnet.Plan{Validators: 1})
+	c.start(0, 1)
+	c.await(1, 2, nil)
+	wallet := c.plain(2)
+	_, err := wallet.Subscribe(cometbft.Topic, larkcast.TopicConfig{}) // so that it offers its posts to each new link
+	must(t, err)
+	must(t, wallet.Post(c.ctx, cometbft.Topic, []byte("first=1")))
+	c.awaitValue(1, "first", "1")
+	must(t, c.nodes.Stop())
+	c.start(0, 1)
+	c.await(1, 2, nil)
+	must(t, wallet.Post(c.ctx, cometbft.Topic, []byte("second=2")))
+	c.awaitValue(1, "second", "2")
+	if got := c.committed(1); !slices.Equal(got, []string{"first", "second"}) {
+		t.Errorf("the chain has %v", got)
+	}
+}

@@ -109,7 +109,9 @@ func (t *Tunnel) release() {
 	run := t.takeRun(next)
 	left := func(bool) {
 		s.queued = false
-		t.Host.Left(next, len(run))
+		if !next.peer.Gone {
+			t.Host.Left(next, len(run))
+		}
 		t.release()
 	}
 	s.queued = true

@@ -159,3 +159,28 @@ func TestReachSaysWhyItFails(t *testing.T) {
 		t.Errorf("an older release gave %v", err)
 	}
 }
+
+func TestTheHostHearsNothingOfAPathAfterItsEnd(t *testing.T) {
+	w, n := start(2)
+	p, _ := n[0].reach(w, n[1].Key)
+	stuck := &stuckUplink{Sender: n[0].Sender}
+	n[0].Sender = stuck
+	n[0].Do(func() { n[0].tunnel.Send(p, []wire.Message{full}) })
+	n[1].Restart()
+	w.Run(5 * time.Second)
+	n[0].Do(func() { stuck.run.Left(false) })
+	if n[0].closed != 1 || n[0].unsent[p] != 0 {
+		t.Errorf("after %d ends, the host was told that %d packets have left", n[0].closed, -n[0].unsent[p])
+	}
+}
+
+// stuckUplink keeps a run in its queue.
+type stuckUplink struct {
+	uplink.Sender
+	run uplink.Run
+}
+
+func (u *stuckUplink) Queue(r uplink.Run) bool {
+	u.run = r
+	return true
+}

@@ -57,6 +57,21 @@ type lane struct {
 	loudness loudness
 }
 
+// onLink runs f under the mutex, unless the link has ended. An error ends it. Its goroutines take the mutex in no other way:
+// nothing keeps the lanes of an ended link in step with the topic, and its bit may be another's.
+func (t *Topic) onLink(l *link, f func() error) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	err := l.life.Err()
+	if err == nil {
+		err = f()
+	}
+	if err != nil {
+		t.unlink(l)
+	}
+	return err
+}
+
 // read handles a link's frames until it ends.
 func (t *Topic) read(l *link) {
 	for r := bufio.NewReader(l.conn); ; {
@@ -65,14 +80,12 @@ func (t *Topic) read(l *link) {
 		if len(f.body) > 0 {
 			m = newMessage(l.conn.Peer(), f.body)
 		}
-		t.mu.Lock()
-		if err = errors.Join(err, l.life.Err()); err == nil {
-			err = t.handle(l, f, m)
-		}
-		if err != nil {
-			t.unlink(l)
-		}
-		t.mu.Unlock()
+		err = t.onLink(l, func() error {
+			if err != nil {
+				return err
+			}
+			return t.handle(l, f, m)
+		})
 		if errors.Is(err, errProtocol) {
 			t.Count("drop_topic_malformed", 1)
 		}
@@ -147,10 +160,12 @@ func (t *Topic) write(l *link) {
 // writeAll writes until a write is not full. It reports whether the link is then to end.
 func (t *Topic) writeAll(l *link) (leaving bool, err error) {
 	for full := true; full && err == nil; {
-		t.mu.Lock()
-		b := t.compose(l)
-		full, leaving = len(b) >= fullWrite, t.leaving
-		t.mu.Unlock()
+		var b []byte
+		err = t.onLink(l, func() error {
+			b = t.compose(l)
+			full, leaving = len(b) >= fullWrite, t.leaving
+			return nil
+		})
 		if len(b) > 0 {
 			_ = l.conn.SetWriteDeadline(time.Now().Add(stallLimit)) // if it fails, so does the write
 			_, err = l.conn.Write(b)
@@ -183,11 +198,15 @@ func (t *Topic) awaitTurn(l *link) bool {
 	case <-l.life.Done():
 		return false
 	}
-	t.mu.Lock()
-	now := time.Now()
-	wait := min(max(t.nextWrite.Sub(now), -writeBurst*writeEvery), longestTurn)
-	t.nextWrite = now.Add(wait + writeEvery)
-	t.mu.Unlock()
+	var wait time.Duration
+	if t.onLink(l, func() error {
+		now := time.Now()
+		wait = min(max(t.nextWrite.Sub(now), -writeBurst*writeEvery), longestTurn)
+		t.nextWrite = now.Add(wait + writeEvery)
+		return nil
+	}) != nil {
+		return false
+	}
 	l.conn.Cork(max(wait, 0))
 	return sleep(l.life, wait)
 }

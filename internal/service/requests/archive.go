@@ -29,7 +29,7 @@ func Archive(node *larkcast.Node) Handler {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		block, body, err := node.Open(id)
+		block, body, err := node.OpenHeld(id)
 		time.AfterFunc(time.Duration(block.Size)*time.Second/archiveRate, func() { <-disk })
 		switch {
 		case errors.Is(err, larkcast.ErrNotFound), errors.Is(err, larkcast.ErrExpired), errors.Is(err, larkcast.ErrNotListed):

@@ -50,6 +50,7 @@ type judging struct {
 	// calls is the goroutines that call the judge, and starting those that have yet to take a batch.
 	calls, starting int
 	faults          verdicts.Faults
+	batches         verdicts.Batches
 	failing         bool // the judge has failed, and accepted nothing since
 }
 
@@ -104,7 +105,7 @@ func (t *Topic) submit(c *candidate, now time.Time) {
 }
 
 func (t *Topic) startCalls() {
-	for j := &t.judging; j.calls < t.Parallel && j.starting*verdicts.MinBatch < j.backlog(); {
+	for j := &t.judging; j.calls < t.Parallel && j.starting*j.batches.Size(j.backlog(), t.Parallel) < j.backlog(); {
 		j.calls++
 		j.starting++
 		go t.callJudge()
@@ -117,10 +118,12 @@ func (t *Topic) callJudge() {
 	defer t.mu.Unlock()
 	j := &t.judging
 	for j.starting--; j.backlog() > 0 && t.life.Err() == nil; {
-		batch, messages := j.nextBatch(verdicts.BatchSize(j.backlog(), t.Parallel))
+		batch, messages := j.nextBatch(j.batches.Size(j.backlog(), t.Parallel))
 		t.mu.Unlock()
+		began := time.Now()
 		answers, err := verdicts.Call(t.life, j.judge, messages)
 		t.mu.Lock()
+		j.batches.Note(len(batch), time.Since(began), err)
 		if err != nil {
 			j.faults.Add(err)
 			t.report(true, time.Now())

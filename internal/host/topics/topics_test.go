@@ -98,6 +98,20 @@ func TestJudgesWorkInParallelAndInBatches(t *testing.T) {
 	})
 }
 
+func TestASlowJudgeIsAskedForLessAfterATimeout(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.add()
+		n.config.Parallel = 1
+		n.subscribe(func(ctx context.Context, batch []Message) ([]judge.Verdict, error) {
+			sleep(ctx, time.Duration(len(batch))*40*time.Millisecond)
+			return make([]judge.Verdict, len(batch)), ctx.Err()
+		})
+		n.stranger(100).give(0, unique(150, 100)...)
+		time.Sleep(judgeWithin)
+		n.wantCount("topic_accepted", 150)
+	})
+}
+
 func TestLoudPostersCostAQuietOneNothingAtAnyHop(t *testing.T) {
 	inWorld(t, func(w *world) {
 		nodes := w.subscribers(3)

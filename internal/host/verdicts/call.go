@@ -1,6 +1,7 @@
 package verdicts
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,9 +20,27 @@ var errSilent = fmt.Errorf("it gave no answer within %v", Timeout)
 // ErrBehind is the fault of a judge for which items wait too long.
 var ErrBehind = errors.New("it does not keep up")
 
-// BatchSize returns how many of the items that wait go into the next call.
-func BatchSize(waiting, parallel int) int {
-	return min(waiting, MaxBatch, max(MinBatch, waiting/parallel))
+// Batches sizes the calls to one judge, so that they end within Timeout. Its user's mutex guards it.
+type Batches struct {
+	limit int // 0 until a call has timed out
+}
+
+// Size returns how many of the items that wait go into the next call.
+func (b *Batches) Size(waiting, parallel int) int {
+	return min(waiting, b.largest(), max(minBatch, waiting/parallel))
+}
+
+func (b *Batches) largest() int { return cmp.Or(b.limit, MaxBatch) }
+
+// Note takes the outcome of a Call. A timeout halves the batch. An answer lets it grow towards what takes three quarters
+// of the time, and at least by one, since a judge may take as long for one item as for many.
+func (b *Batches) Note(size int, took time.Duration, err error) {
+	if errors.Is(err, errSilent) {
+		b.limit = min(b.largest(), max(1, size/2))
+	} else if err == nil {
+		fits := int(min(time.Duration(size)*(Timeout*3/4)/max(took, 1), MaxBatch))
+		b.limit = min(max(b.largest(), size+1, min(fits, 2*size)), MaxBatch)
+	}
 }
 
 // Call asks a judge once. It returns a valid verdict for each item, or an error.

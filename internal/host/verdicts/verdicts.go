@@ -20,8 +20,8 @@ const (
 	// Timeout is how long one call to the judge may take.
 	Timeout = 2 * time.Second
 	// What waits is shared among the free calls, in batches between these sizes. Smaller ones spread the work
-	// better and cost more calls. The largest lets a judge take 30 ms an item.
-	MinBatch, MaxBatch = 8, 64
+	// better and cost more calls. A judge that times out gets less: see Batches.
+	minBatch, MaxBatch = 8, 64
 	// maxQueued bounds the items that wait for a call, and maxKnown those whose state is remembered.
 	maxQueued, maxKnown = 1 << 13, 1 << 16
 	// maxWait is how long an item waits for a call. An overloaded judge would otherwise see only votes that have expired.
@@ -57,6 +57,7 @@ type Queue[K comparable, T any] struct {
 	changed chan struct{}
 	swept   time.Time
 	faults  Faults
+	batches Batches
 }
 
 // state is what is known of one item.
@@ -177,7 +178,7 @@ func (q *Queue[K, T]) await(states []*state, patience time.Duration) {
 }
 
 func (q *Queue[K, T]) startCalls() {
-	for q.calls < q.Parallel && q.starting*MinBatch < len(q.waiting) {
+	for q.calls < q.Parallel && q.starting*q.batches.Size(len(q.waiting), q.Parallel) < len(q.waiting) {
 		q.calls++
 		q.starting++
 		go q.work()
@@ -190,7 +191,7 @@ func (q *Queue[K, T]) work() {
 	defer q.mu.Unlock()
 	q.starting--
 	for len(q.waiting) > 0 && q.life.Err() == nil {
-		batch := q.take(BatchSize(len(q.waiting), q.Parallel))
+		batch := q.take(q.batches.Size(len(q.waiting), q.Parallel))
 		q.mu.Unlock()
 		q.judge(batch)
 		q.mu.Lock()
@@ -199,8 +200,10 @@ func (q *Queue[K, T]) work() {
 }
 
 func (q *Queue[K, T]) judge(batch []request[T]) {
+	began := time.Now()
 	verdicts, err := q.call(batch)
 	q.mu.Lock()
+	q.batches.Note(len(batch), time.Since(began), err)
 	q.settle(batch, verdicts, err)
 	q.mu.Unlock()
 	if q.Answered != nil {

@@ -96,3 +96,61 @@ func TestAJudgeThatHangsTakesBoundedMemory(t *testing.T) {
 		}
 	})
 }
+
+// drain asks about so many items as the core does, and returns how many have no verdict after some time.
+func drain(q *Queue[int, int], first, count int, limit time.Duration) int {
+	var keys []int
+	for i := range count {
+		keys = append(keys, first+i)
+	}
+	for began := time.Now(); len(keys) > 0 && time.Since(began) < limit; time.Sleep(50 * time.Millisecond) {
+		var rest []int
+		for i, verdict := range q.Ask(keys, func(i int) int { return keys[i] }, 0) {
+			if verdict != judge.Accept {
+				rest = append(rest, keys[i])
+			}
+		}
+		keys = rest
+	}
+	return len(keys)
+}
+
+func judgeThatTakes(t *testing.T, took func(items int) time.Duration) *Queue[int, int] {
+	q := newQueue(t, func(ctx context.Context, items []int) ([]judge.Verdict, error) {
+		select {
+		case <-time.After(took(len(items))):
+		case <-ctx.Done():
+		}
+		return make([]judge.Verdict, len(items)), ctx.Err()
+	})
+	q.Parallel = 1
+	return q
+}
+
+func TestASlowJudgeWorksOffABacklog(t *testing.T) {
+	for _, each := range []time.Duration{40 * time.Millisecond, 300 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			q := judgeThatTakes(t, func(items int) time.Duration { return time.Duration(items) * each })
+			if left := drain(q, 0, 300, 2*300*each); left > 0 {
+				t.Errorf("at %v an item, %d of 300 are left after twice their time", each, left)
+			}
+		})
+	}
+}
+
+func TestBatchesGrowAgainHoweverLongACallTakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var largest atomic.Int64
+		mends := time.Now().Add(time.Minute)
+		q := judgeThatTakes(t, func(items int) time.Duration {
+			if time.Now().Before(mends) {
+				return time.Hour
+			}
+			largest.Store(max(largest.Load(), int64(items)))
+			return Timeout * 9 / 10
+		})
+		if drain(q, 0, 3000, 4*time.Minute); largest.Load() != MaxBatch {
+			t.Errorf("its largest batch since had %d items", largest.Load())
+		}
+	})
+}

@@ -76,11 +76,11 @@ func (n *Node) Ack(name string, through Cursor) error {
 // producers that had been saved by then. Its cost does not depend on how many other producers there are.
 // For blocks that may have come from another node, pass [CursorFrom] their positions to Ack, which is also faster.
 func (n *Node) AckBlocks(name string, through ...BlockID) error {
-	if _, err := cursorFrom(withoutLineages(through)); err != nil {
-		return err
-	}
 	marks := position.Marks{}
-	for _, id := range through {
+	for i, id := range through {
+		if !position.Position(id).Valid() || id.Hash == (Hash{}) {
+			return errorOf(ErrInvalid, "block %d of %d needs a producer, a hash, and a seq from 1 to %d", i+1, len(through), uint64(position.MaxSeq))
+		}
 		from, begun := marks[id.Producer]
 		if !begun {
 			from = n.store.Consumers.Acknowledged(name, id.Producer)

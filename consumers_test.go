@@ -15,7 +15,7 @@ func TestConsumersShareABoundOnPositionsOfUnknownProducers(t *testing.T) {
 		positions := make([]larkcast.Position, producers)
 		for i := range positions {
 			binary.BigEndian.PutUint64(positions[i].Producer[:], uint64(i+1))
-			positions[i].Seq = 5
+			positions[i].Seq, positions[i].Lineage = 5, larkcast.SkipBefore
 		}
 		cursor, err := larkcast.CursorFrom(positions...)
 		must(t, err)

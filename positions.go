@@ -19,7 +19,9 @@ func (n *Node) ResumeFrom(after []Position) (*BlockStream, error) {
 	return s, nil
 }
 
-// Resume is [Node.ResumeFrom] for positions that were stored without their lineages.
+// Resume is [Node.ResumeFrom] without lineages, so it refuses every position.
+//
+// Deprecated: Use [Node.ResumeFrom], if need be with [UnknownLineage] or [SkipBefore].
 func (n *Node) Resume(after []BlockID) (*BlockStream, error) {
 	return n.ResumeFrom(withoutLineages(after))
 }
@@ -33,7 +35,9 @@ func CursorFrom(positions ...Position) (Cursor, error) {
 	return Cursor(cursor.String()), nil
 }
 
-// CursorAt is [CursorFrom] for positions without lineages.
+// CursorAt is [CursorFrom] without lineages, so it refuses every position.
+//
+// Deprecated: Use [CursorFrom], if need be with [UnknownLineage] or [SkipBefore].
 func CursorAt(positions ...BlockID) (Cursor, error) { return CursorFrom(withoutLineages(positions)...) }
 
 // Reached returns the position of each producer that a cursor has passed, sorted by producer.

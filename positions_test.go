@@ -83,7 +83,7 @@ func TestAPositionIsToldOfAForkThatEndsInTheSameBytes(t *testing.T) {
 
 	many := slices.Clone(taken)
 	for i := range 40 {
-		many = append(many, larkcast.Position{BlockID: larkcast.BlockID{Producer: larkcast.Key{1, byte(i)}, Seq: 1}})
+		many = append(many, larkcast.Position{BlockID: larkcast.BlockID{Producer: larkcast.Key{1, byte(i)}, Seq: 1}, Lineage: larkcast.SkipBefore})
 	}
 	for _, positions := range [][]larkcast.Position{taken, many} {
 		cursor, err := larkcast.CursorFrom(positions...)
@@ -112,4 +112,37 @@ func TestAPositionIsToldOfAForkThatEndsInTheSameBytes(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The reader took "one" and "tick". Its position would fit "uno" and "tick" as well.
+func TestAPositionWithoutALineageSkipsOnlyIfItsCallerSaysSo(t *testing.T) {
+	t.Parallel()
+	m := nodetest.Running(t, 1)[0]
+	m.MustPublish([]byte("uno"))
+	tick := m.MustPublish([]byte("tick"))
+	m.MustPublish([]byte("three"))
+	_, err := m.ResumeFrom([]larkcast.Position{{BlockID: tick}})
+	wantError(t, err, larkcast.ErrInvalid)
+	for lineage, want := range map[larkcast.Lineage][]uint64{larkcast.UnknownLineage: {1}, larkcast.SkipBefore: nil} {
+		blocks, err := m.ResumeFrom([]larkcast.Position{{BlockID: tick, Lineage: lineage}})
+		must(t, err)
+		siblings, reached := conflictsBefore(t, blocks)
+		if !slices.Equal(siblings, want) {
+			t.Errorf("with the lineage %q the siblings are %v", lineage, siblings)
+		}
+		_, err = m.ResumeFrom([]larkcast.Position{{BlockID: tick, Lineage: reached[0].Lineage}})
+		wantError(t, err, larkcast.ErrInvalid)
+	}
+}
+
+// A number alone may be from before the network was reset.
+func TestANumberAloneAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	m := nodetest.Running(t, 1)[0]
+	_, err := m.CreateConsumer("app", "")
+	must(t, err)
+	number := larkcast.BlockID{Producer: m.Key(), Seq: m.MustPublish([]byte("unread")).Seq}
+	wantError(t, m.AckBlocks("app", number), larkcast.ErrInvalid)
+	_, err = larkcast.CursorFrom(larkcast.Position{BlockID: number})
+	wantError(t, err, larkcast.ErrInvalid)
 }

@@ -2,6 +2,7 @@ package larkcast_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
@@ -45,7 +46,7 @@ func TestTheFolderAndCursorsOfTheFirstReleaseWork(t *testing.T) {
 	cursors := printedCursors(t, "testdata/released/followed.jsonl")
 	expectReleasedBlocks(t, old, cursors)
 	consumer, err := old.Consumer("app")
-	if must(t, err); consumer.Cursor != cursors[2] {
+	if must(t, err); consumer.Cursor != rewritten(t, cursors[2]) {
 		t.Errorf("the consumer is at %s", consumer.Cursor)
 	}
 
@@ -61,8 +62,8 @@ func TestTheFolderAndCursorsOfTheFirstReleaseWork(t *testing.T) {
 	must(t, old.Close())
 	consumer, err = old.Start().Consumer("app")
 	must(t, err)
-	expect(t, follow(t, old, consumer.Cursor), 4, []byte("new"))
-	expect(t, follow(t, joiner, cursors[releasedBlocks]), 4, []byte("new"))
+	expectReleased(t, follow(t, old, consumer.Cursor), releasedBlocks, "new")
+	expectReleased(t, follow(t, joiner, cursors[releasedBlocks]), releasedBlocks, "new")
 }
 
 // secondRelease returns a member whose folder is a copy of testdata/released2. The second release's binary
@@ -88,7 +89,7 @@ func TestTheFolderAndCursorsOfTheSecondReleaseWork(t *testing.T) {
 	}
 	members := larkcast.Members{Producers: []larkcast.Key{key(1), key(2)}, Voters: []larkcast.Key{key(1)}, Former: []larkcast.Key{key(3)}}
 	cursors := printedCursors(t, "testdata/released2/followed.jsonl")
-	consumers := []larkcast.Consumer{{Name: "app", Cursor: cursors[2]}, {Name: "idle", Cursor: cursors[0]}}
+	consumers := []larkcast.Consumer{{Name: "app", Cursor: rewritten(t, cursors[2])}, {Name: "idle", Cursor: cursors[0]}}
 
 	for range 2 { // The first start adds checksums, and the second reads them.
 		var log strings.Builder
@@ -131,11 +132,47 @@ func printedCursors(t *testing.T, path string) []larkcast.Cursor {
 // expectReleasedBlocks resumes from each cursor, and expects all later blocks.
 func expectReleasedBlocks(t *testing.T, m *nodetest.Member, cursors []larkcast.Cursor) {
 	for from, cursor := range cursors[:releasedBlocks] {
-		stream := follow(t, m, cursor)
-		for i := from; i < releasedBlocks; i++ {
-			expect(t, stream, uint64(i/2+1), releasedBody(i))
+		expectReleased(t, follow(t, m, cursor), from)
+	}
+}
+
+// expectReleased reads a stream whose old cursor is after so many of the released blocks. That names only the last
+// of each producer, so the others come again, marked. Then come the rest, and some more.
+func expectReleased(t *testing.T, blocks *larkcast.BlockStream, taken int, more ...string) {
+	t.Helper()
+	var got, want []string
+	for i := range releasedBlocks {
+		if i < taken-2 {
+			want = append(want, fmt.Sprintf("sibling true %s", releasedBody(i)))
+		} else if i >= taken {
+			want = append(want, fmt.Sprintf("block false %s", releasedBody(i)))
 		}
 	}
+	for _, body := range more {
+		want = append(want, "block false "+body)
+	}
+	for len(got) < len(want) {
+		e, err := blocks.Next(nodetest.Context(t))
+		if must(t, err); e.Kind != larkcast.EventConflict {
+			got = append(got, fmt.Sprintf("%s %v %s", e.Kind, e.Possible, e.Block.Body))
+		}
+	}
+	if more != nil { // a joiner may order the producers otherwise
+		slices.Sort(got)
+		slices.Sort(want)
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("after %d blocks come %.18q, want %.18q", taken, got, want)
+	}
+}
+
+// rewritten returns the text that this release gives an old cursor.
+func rewritten(t *testing.T, old larkcast.Cursor) larkcast.Cursor {
+	reached, err := old.Reached()
+	must(t, err)
+	cursor, err := larkcast.CursorFrom(reached...)
+	must(t, err)
+	return cursor
 }
 
 // Each folder in testdata/forked was written by the binary of one release, and is never regenerated. A key signed the
@@ -226,6 +263,7 @@ func TestWhatEachReleaseStoredAcrossAForkResumesWhole(t *testing.T) {
 					expectTheRestOfTheFork(t, m, line.Cursor, line.taken)
 				}
 				if line.Event == larkcast.EventBlock {
+					line.Lineage = cmp.Or(line.Lineage, larkcast.UnknownLineage)
 					cursor, err := larkcast.CursorFrom(line.Position)
 					must(t, err)
 					expectTheRestOfTheFork(t, m, cursor, line.taken)

@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/suite"
+	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/store/storetest"
 	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
@@ -21,7 +22,9 @@ func TestABlockComesToAPositionThatAReadyNodeDoesNotReach(t *testing.T) {
 	net, ctx := nodetest.New(t, 2), nodetest.Context(t)
 	m, peer := net.Members[0], net.Members[1]
 	private := net.ListProducers(1)[0]
-	id := larkcast.BlockID{Producer: ident.KeyOf(private), Seq: 5, Hash: larkcast.Hash{1}}
+	// Without its anchors, the reader's mark says nothing of block 1.
+	mark := position.Thin(storetest.Taken(net.Network.Name, storetest.Chain(ident.KeyOf(private), 5)...), 0)[0]
+	id := larkcast.BlockID(mark.Position)
 	other := storetest.Block(id.Producer, 1, ident.Hash{}, []byte("of another branch"))
 	other.Header.Sig = suite.Real().Sign(private, other.Header.Signed(net.Network.Name))
 	for _, member := range net.Members {
@@ -34,7 +37,7 @@ func TestABlockComesToAPositionThatAReadyNodeDoesNotReach(t *testing.T) {
 	net.StartAll()
 	must(t, m.WaitReady(ctx))
 	resume := func() *larkcast.BlockStream {
-		blocks, err := m.ResumeFrom([]larkcast.Position{{BlockID: id, Lineage: "00000001"}})
+		blocks, err := m.ResumeFrom([]larkcast.Position{{BlockID: id, Lineage: mark.Lineage()}})
 		must(t, err)
 		return blocks
 	}

@@ -29,11 +29,19 @@ type BlockID struct {
 }
 
 // Lineage is opaque text that says which blocks and siblings of a producer an application has taken. Store it
-// unchanged. The empty one is unknown. It has at most 130 characters without forks, and 1,600 with any number of them.
+// unchanged. It has at most 130 characters without forks, and 1,600 with any number of them.
 type Lineage = position.Lineage
 
+// These take the place of a lineage for a position that no stream gave with one.
+const (
+	// SkipBefore does without every block before the position, but for the versions of numbers that are known to have several.
+	SkipBefore = position.Skip
+	// UnknownLineage loses nothing: every retained block before the position comes again, as a sibling with Possible set.
+	UnknownLineage = position.Unknown
+)
+
 // Position is how far an application has got with one producer: the last block, sibling or rejected block that
-// it took, and the lineage that came with it. Without the lineage, siblings come again at each resume.
+// it took, and the lineage that came with it. Without a lineage it names no branch, and is [ErrInvalid].
 type Position struct {
 	BlockID
 	Lineage Lineage `json:"lineage,omitzero"`

@@ -192,7 +192,6 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 
 | patch | commit | page |
 | --- | --- | --- |
-| `old-positions-claim-nothing` | `880adf0` | [claims](claims.md) |
 | `known-transactions-switches` | `94c495d8` | [known-transactions](known-transactions.md) |
 | `drop-covered-branches`, `forget-floating-branches` | `095388f5` | [expired-forks](expired-forks.md) |
 | `renewal-jitter` | `d7bc36f2` | [record-check](record-check.md) |

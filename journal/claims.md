@@ -57,7 +57,7 @@ The old node had named every missed block in a `conflict`, by its hash. No repea
 | --- | --- | --- |
 | Before: claim what is uncontested | 21 | 52 |
 | Claim all until the node knows of any fork below the position, or cannot check the trail. Chosen. | 14 | 497 |
-| Claim nothing: `alternatives/old-positions-claim-nothing.patch` | 3 | 724 |
+| Claim nothing | 3 | 724 |
 
 Three misses in each row are of a reader that came back to the new node with no lineage at all.
 
@@ -94,3 +94,8 @@ A cursor that first resumes on a node at a checkpoint, and then moves to one wit
 
 On upgraded nodes, cursors and positions of all four releases had no repeat, from six places each. After an accepted gap of 3 and of 150 blocks, a holder came back. An open stream had each block once within 8 s,
 and so did a cursor and a position on each of three nodes.
+
+## Later: old positions claim nothing
+
+The default above was reversed, and the wait for a trail's blocks removed: see [old-position-misses-a-lost-fork](bugs/old-position-misses-a-lost-fork.md).
+A position with no lineage is now [refused](bugs/position-without-lineage-skips.md).

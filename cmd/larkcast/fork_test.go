@@ -115,7 +115,7 @@ func TestFollowGoesOnAfterASiblingsLineAndMarksWhatMayBeARepeat(t *testing.T) {
 	one := []string{"--positions=-", "--count=1"}
 	s.follows(f.Reader, s.lines, one, "sibling 2", "block 4")
 	s.follows(f.Reader, strings.TrimSuffix(s.lines, s.lastLine), one, "block 4")
-	noLineage := fmt.Sprintf(`{"producer":"%s","seq":3}`, f.Key)
+	noLineage := fmt.Sprintf(`{"producer":"%s","seq":3,"lineage":"skip"}`, f.Key)
 	s.follows(f.Reader, noLineage, one, "possible sibling 2", "possible sibling 2", "block 4")
 }
 

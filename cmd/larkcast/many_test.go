@@ -44,7 +44,7 @@ type goReader struct {
 func (r goReader) read(after []larkcast.BlockID, count int) (ids []larkcast.BlockID) {
 	blocks, err := r.node.Follow("")
 	if after != nil {
-		blocks, err = r.node.Resume(after)
+		blocks, err = r.node.ResumeFrom(placeAfter(after...).Positions)
 	}
 	must(r, err)
 	blocks.SkipBodies, blocks.SkipCursors = true, true
@@ -92,7 +92,7 @@ func (r httpReader) ack(consumer string, id larkcast.BlockID) {
 // placeAfter returns the place of an application that stores no lineages.
 func placeAfter(ids ...larkcast.BlockID) (place httpapi.Place) {
 	for _, id := range ids {
-		place.Positions = append(place.Positions, larkcast.Position{BlockID: id})
+		place.Positions = append(place.Positions, larkcast.Position{BlockID: id, Lineage: larkcast.SkipBefore})
 	}
 	return place
 }
@@ -104,8 +104,8 @@ type commandReader struct {
 
 func (r commandReader) read(after []larkcast.BlockID, count int) []larkcast.BlockID {
 	var file bytes.Buffer
-	for _, id := range after {
-		must(r, json.NewEncoder(&file).Encode(id))
+	for _, p := range placeAfter(after...).Positions {
+		must(r, json.NewEncoder(&file).Encode(p))
 	}
 	command := exec.CommandContext(nodetest.Context(r), "larkcast",
 		append([]string{"follow", "--data", r.node.Config.DataDir, "--positions", "-", "--count", strconv.Itoa(count)}, r.flags...)...)
@@ -164,7 +164,7 @@ func TestManyProducersResumeExactlyOnceOnAnotherNode(t *testing.T) {
 	}
 
 	// A whole cursor still resumes, and leads to events that have none.
-	cursor, err := larkcast.CursorAt(want[:len(keys)]...)
+	cursor, err := larkcast.CursorFrom(placeAfter(want[:len(keys)]...).Positions...)
 	must(t, err)
 	blocks, err := net.Members[1].Follow(cursor)
 	must(t, err)
@@ -241,7 +241,7 @@ func BenchmarkManyProducers(b *testing.B) {
 			readers, consumers := readersOf(b, m.Start()), 0
 			consumer := func(after []larkcast.BlockID) string {
 				consumers++
-				cursor, err := larkcast.CursorAt(after...)
+				cursor, err := larkcast.CursorFrom(placeAfter(after...).Positions...)
 				must(b, err)
 				_ = m.DeleteConsumer(strconv.Itoa(consumers - 5)) // five at a time
 				_, err = m.CreateConsumer(strconv.Itoa(consumers), cursor)

@@ -44,8 +44,8 @@ func withChecksum(line []byte) ([]byte, error) {
 	return fmt.Appendf(nil, `%s,"check":%q}`, line[:len(line)-1], object.checksum()), nil
 }
 
-// positions returns the blocks that the object says were taken.
-func (o *positionsObject) positions() ([]larkcast.Position, error) {
+// marks returns what the object says was taken.
+func (o *positionsObject) marks() (marks []position.Mark, _ error) {
 	if o.Check != "" && o.Check != o.checksum() {
 		return nil, errors.New(`its "check" does not match, so it was damaged or edited`)
 	}
@@ -64,8 +64,16 @@ func (o *positionsObject) positions() ([]larkcast.Position, error) {
 		if !position.Position(p.BlockID).Valid() {
 			return nil, errors.New("a position needs a producer, and a seq from 1 up")
 		}
+		if o.Event != "" && p.Lineage == "" { // an earlier release printed it
+			p.Lineage = larkcast.UnknownLineage
+		}
+		mark, err := position.Parse(position.Position(p.BlockID), p.Lineage)
+		if err != nil {
+			return nil, err
+		}
+		marks = append(marks, mark)
 	}
-	return taken, nil
+	return marks, nil
 }
 
 // readPositions returns the cursor after the positions in a file, or in standard input for "-".
@@ -91,10 +99,10 @@ func parsePositions(source io.Reader, name string) (larkcast.Cursor, error) {
 	marks, decoder := position.Marks{}, jsontext.NewDecoder(text)
 	for count := 1; ; count++ {
 		var object positionsObject
-		var taken []larkcast.Position
+		var taken []position.Mark
 		err := json.UnmarshalDecode(decoder, &object, json.MatchCaseInsensitiveNames(true))
 		if err == nil {
-			taken, err = object.positions()
+			taken, err = object.marks()
 		}
 		switch {
 		case errors.Is(err, io.EOF) && count == 1:
@@ -104,9 +112,6 @@ func parsePositions(source io.Reader, name string) (larkcast.Cursor, error) {
 		case err != nil:
 			return "", fmt.Errorf("%s, object %d: %w: mend it, or remove it to go by the others, which may repeat its blocks", name, count, err)
 		}
-		for _, p := range taken {
-			mark, _ := position.Parse(position.Position(p.BlockID), p.Lineage) // decoding has checked the lineage
-			marks.Advance(mark)
-		}
+		marks.Advance(taken...)
 	}
 }

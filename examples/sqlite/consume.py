@@ -103,7 +103,7 @@ def prepare(db: sqlite3.Connection) -> None:
 
 
 def move(db: sqlite3.Connection, position: dict[str, Any]) -> None:
-    """Stores a producer's position, even if its seq is lower. That of a start event may have no lineage."""
+    """Stores a producer's position, even if its seq is lower."""
     db.execute("REPLACE INTO positions VALUES (?, ?, ?, ?)", [position.get(field) for field in POSITION])
 
 
@@ -111,7 +111,8 @@ def place(db: sqlite3.Connection) -> dict[str, Any]:
     """Returns the positions to resume from. Before the first start event, the node chooses them."""
     if not db.execute("SELECT 1 FROM started").fetchone():
         return {}
-    rows = db.execute("SELECT producer, seq, hash, lineage FROM positions")
+    # A row that an earlier release gave may have no lineage.
+    rows = db.execute("SELECT producer, seq, hash, coalesce(lineage, 'unknown') FROM positions")
     return {"positions": [dict(zip(POSITION, row)) for row in rows]}
 
 

@@ -13,7 +13,7 @@ import (
 )
 
 func placeAfter(id larkcast.BlockID) string {
-	return fmt.Sprintf(`{"positions": [{"producer": "%s", "seq": %d, "hash": "%s"}]}`, id.Producer, id.Seq, id.Hash)
+	return fmt.Sprintf(`{"positions": [{"producer": "%s", "seq": %d, "hash": "%s", "lineage": "skip"}]}`, id.Producer, id.Seq, id.Hash)
 }
 
 func packed(t *testing.T, text string) string {
@@ -59,7 +59,7 @@ func TestAPlaceThatMayBeMisreadIsRefused(t *testing.T) {
 		for _, body := range []string{
 			good[:len(good)-2], good + good, "[]", `{"cursor": "none"}`, `{"cursor": "c1_____w", "positions": []}`,
 			strings.Replace(good, "positions", "position", 1), strings.Replace(good, `"seq": 1`, `"seq": 0`, 1), `{"positions": [{"seq": 1}]}`,
-			strings.Replace(good, `"seq": 1`, `"seq": 1, "lineage": "7d01c9"`, 1), strings.Replace(good, `"seq": 1`, `"seq": 1, "lineage": "7d01c9zz"`, 1),
+			strings.Replace(good, "skip", "7d01c9", 1), strings.Replace(good, "skip", "7d01c9zz", 1), strings.Replace(good, `, "lineage": "skip"`, "", 1),
 		} {
 			c.refused(line, body, 400, "invalid")
 		}

@@ -59,7 +59,7 @@ func (all Set) Replay(records []Record, node Node) {
 	for _, r := range records {
 		c, to := all[r.Name], r.parse()
 		for _, p := range r.Format1 {
-			to = append(to, position.Mark{Position: p})
+			to = append(to, position.Old(p))
 		}
 		c.move(to, slices.Concat(r.Fallbacks.parse(), c.fallbacksFor(to, node)), r.At)
 	}

@@ -7,8 +7,16 @@ import (
 	"hash/crc32"
 )
 
-// Lineage is the text that makes a Mark of a Position. The empty one is unknown.
+// Lineage is the text that makes a Mark of a Position.
 type Lineage string
+
+// A position alone names no branch, since two can end in the same body. A reader that has no lineage says what it means with one of these.
+const (
+	// Skip does without the blocks before the position, unless they are contested.
+	Skip Lineage = "skip"
+	// Unknown claims none of them, so they come again, as possible repeats.
+	Unknown Lineage = "unknown"
+)
 
 // A lineage begins with one of these, or else is hex digits of an earlier release.
 const (
@@ -19,6 +27,10 @@ const (
 // ErrLineage is the error of text that is not a lineage.
 var ErrLineage = errors.New("not a lineage: it was cut short or altered, and must be stored unchanged")
 
+// ErrNoLineage is the error of a position that lacks its own lineage.
+var ErrNoLineage = errors.New(`it lacks the lineage that came with it, and so names no branch: store that too, or give the lineage ` +
+	`"` + string(Unknown) + `" to get the blocks before it again, or "` + string(Skip) + `" to do without them`)
+
 var lineageText = base64.RawURLEncoding.Strict()
 
 // Lineage returns the text to store with the mark's own Position.
@@ -27,7 +39,7 @@ func (m Mark) Lineage() Lineage { return m.LineageAt(m.Position) }
 // LineageAt returns the text to store with the position of the block that the reader took last.
 func (m Mark) LineageAt(last Position) Lineage {
 	if m.ends == "" {
-		return ""
+		return Skip
 	}
 	b := append(make([]byte, 0, 256), afterBlock)
 	if last != m.Position {
@@ -64,8 +76,16 @@ func (l Lineage) unpack() (m Mark, _ error) {
 }
 
 // Parse returns the mark that an application has stored as a position and a lineage.
-// It ignores the lineage of another number, which is left over if the application has moved its position by hand.
+// It refuses the lineage of another number, which is left over if the application has moved its position by hand.
 func Parse(at Position, l Lineage) (Mark, error) {
+	switch l {
+	case "":
+		return Mark{}, ErrNoLineage
+	case Skip:
+		return Mark{Position: at}, nil
+	case Unknown:
+		return Old(at), nil
+	}
 	if old, ok := l.old(); ok {
 		return oldMark{Position: at, ref: ref(old), depth: old >> 32}.mark(), nil
 	}
@@ -74,7 +94,7 @@ func Parse(at Position, l Lineage) (Mark, error) {
 	case err != nil:
 		return Mark{}, err
 	case at.Seq > m.Seq || l[0] == afterBlock && at.Seq < m.Seq:
-		return Mark{Position: at}, nil
+		return Mark{}, ErrNoLineage
 	case l[0] == afterBlock:
 		m.Hash = at.Hash
 	}
@@ -92,7 +112,7 @@ func (l Lineage) MarshalText() ([]byte, error) { return []byte(l), nil }
 // UnmarshalText refuses text that is not a lineage.
 func (l *Lineage) UnmarshalText(text []byte) error {
 	read := Lineage(text)
-	if _, err := Parse(Position{}, read); err != nil {
+	if _, err := Parse(Position{}, read); errors.Is(err, ErrLineage) {
 		return err
 	}
 	*l = read

@@ -8,9 +8,13 @@ import (
 )
 
 // This file reads what earlier releases gave out and stored. Their streams handed over one version of each number, and
-// a position does not say which: after a crossing it is not the ancestor. So such a position has only a [claim].
+// a position does not say which: after a crossing it is not the ancestor. So such a position claims only its own
+// block, and those that its trail shows.
 
-// old reads 8 or 16 hex digits, with or without 0x, or no text at all. The low half is a ref. The high half is zero,
+// Old returns the mark of a reader that has kept nothing but a position.
+func Old(at Position) Mark { return oldMark{Position: at}.mark() }
+
+// old reads 8 or 16 hex digits, with or without 0x. The low half is a ref. The high half is zero,
 // or how far back the last ancestor lies that the reader may not have heard of.
 func (l Lineage) old() (_ uint64, ok bool) {
 	if len(l) > len("0x")+4*refSize {
@@ -18,7 +22,7 @@ func (l Lineage) old() (_ uint64, ok bool) {
 	}
 	digits := strings.TrimPrefix(strings.ToLower(string(l)), "0x")
 	n, err := strconv.ParseUint(digits, 16, 64)
-	return n, l == "" || err == nil && (len(digits) == 2*refSize || len(digits) == 4*refSize)
+	return n, err == nil && (len(digits) == 2*refSize || len(digits) == 4*refSize)
 }
 
 func oldTree(at Position, last ref, depth uint64) tree {
@@ -45,11 +49,14 @@ type oldMark struct {
 }
 
 func (old oldMark) mark() Mark {
-	if old.ref == 0 && len(old.trail) == 0 || old.Hash == (ident.Hash{}) || old.Seq == 0 {
+	if old.Seq == 0 {
 		return Mark{Position: old.Position}
 	}
+	if old.Hash == (ident.Hash{}) {
+		old = oldMark{Position: old.Position}
+	}
 	t := oldTree(old.Position, old.ref, old.depth)
-	t.trail, t.main().below = old.trail, unforked
+	t.trail, t.main().below, t.began = old.trail, unrecorded, 0
 	for seq := old.Seq - min(old.Seq, oldAnchors*oldAnchorEvery) + 1; seq < old.Seq; seq++ {
 		if seq%oldAnchorEvery == 0 {
 			t.main().anchors = append(t.main().anchors, anchor{seq, old.ring[seq/oldAnchorEvery%oldAnchors]})

@@ -49,7 +49,7 @@ type Network uint32
 func NetworkOf(name string) Network { return Network(max(1, crc32.ChecksumIEEE([]byte(name)))) }
 
 // Mark is a reader's position, and what it remembers of the blocks that it took. It is a packed [tree].
-// One with only a Position is valid: its reader took one version of each number, and does not know which.
+// One with only a Position is valid: its reader means to [Skip] what lies before.
 type Mark struct {
 	Position
 	ends    string
@@ -71,7 +71,7 @@ func (m Mark) Skip(last uint64) Mark {
 	}
 	t := m.tree()
 	began := t.began
-	if t.main().ref == 0 && t.main().below != noVersion {
+	if t.main().ref == 0 && t.main().below == uncontested {
 		began = t.Seq // no ref will name the blocks before the gap
 	}
 	t.skip(last)

@@ -60,8 +60,8 @@ func TestACutOrAlteredLineageIsRefused(t *testing.T) {
 
 func TestOnlyAnUneditedPositionOfThisNetworkReleasesWithoutAHeldHeader(t *testing.T) {
 	own := taken(chain...)
-	edited := func(seq uint64, hash ident.Hash) position.Mark {
-		m, err := position.Parse(position.Position{Producer: st.Alice, Seq: seq, Hash: hash}, own.Lineage())
+	edited := func(hash ident.Hash) position.Mark {
+		m, err := position.Parse(position.Position{Producer: st.Alice, Seq: own.Seq, Hash: hash}, own.Lineage())
 		st.Must(t, err)
 		return m
 	}
@@ -76,8 +76,7 @@ func TestOnlyAnUneditedPositionOfThisNetworkReleasesWithoutAHeldHeader(t *testin
 		"contradicted by a header": {mark: own, reach: 40, also: otherTop},
 		"of another network":       {mark: st.Taken("other", chain...)[0], reach: 40},
 		"without a lineage":        {mark: position.Mark{Position: own.Position}, reach: 40},
-		"with another number":      {mark: edited(39, own.Hash), reach: 40},
-		"with another hash":        {mark: edited(40, ident.Hash{1}), reach: 40},
+		"with another hash":        {mark: edited(ident.Hash{1}), reach: 40},
 	} {
 		node := evidence(c.reach, slices.Concat(chain[:5], c.also)...)
 		if got, _ := node.Released(c.mark); got != 0 {

@@ -222,7 +222,7 @@ func (r *Reader) lookAtAll(last uint64) {
 func (r *Reader) Take(h *block.Header, network Network) {
 	if len(r.trail) > 0 {
 		r.followTrail(r.history)
-		r.dropTrail()
+		r.trail = nil
 		r.lookAtAll(r.Seq + 1)
 	}
 	next, unnamed := h.Seq > r.Seq, r.main().ref == 0
@@ -240,7 +240,7 @@ func (r *Reader) Take(h *block.Header, network Network) {
 }
 
 func (r *Reader) take(b Block, network Network) {
-	r.dropTrail()
+	r.trail = nil
 	left := r.main()
 	on := left
 	if b.Seq > r.Seq && r.name().precedes(&verdict{Block: b}) {

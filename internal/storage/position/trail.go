@@ -22,20 +22,12 @@ func (t *tree) followTrail(history History) {
 		}
 		if binary.BigEndian.Uint32(h.Prev[:]) != t.trail[at.seq-1-oldest] {
 			t.keepStartOfTrail(v)
-			t.dropTrail()
+			t.trail = nil
 			return
 		}
 		at = name{anchor{at.seq - 1, short(h.Parent)}, h.Prev}
 		main.first = max(main.low, min(main.first, at.seq))
 	}
-}
-
-// Unchecked returns the number of the block that the node needs to check more of the reader's trail, or zero.
-func (t *tree) Unchecked() uint64 {
-	if len(t.trail) == 0 || t.main().first <= t.oldestOfTrail() {
-		return 0
-	}
-	return t.main().first
 }
 
 // keepStartOfTrail makes a branch of the held blocks that the reader took before it crossed.
@@ -53,12 +45,4 @@ func (t *tree) keepStartOfTrail(v *view) {
 		t.branches = append(t.branches, &branch{low: 1, first: v.first, last: end.Seq, below: noVersion, ref: short(end.Lineage)})
 		t.trim()
 	}
-}
-
-// dropTrail comes before the reader moves. What the node could not check may hide a crossing, so the branch stops claiming it.
-func (t *tree) dropTrail() {
-	if t.Unchecked() != 0 {
-		t.main().below = noVersion
-	}
-	t.trail = nil
 }

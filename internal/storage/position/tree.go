@@ -70,19 +70,19 @@ type branch struct {
 type claim uint8
 
 const (
-	// uncontested blocks count for a position without a lineage, on its application's word.
+	// uncontested blocks count for a reader that means to [Skip] them.
 	uncontested claim = iota
-	// unforked blocks count for a position of an earlier release: all of them, until a node knows of any fork among them.
-	// Its reader may then have crossed from other branches too, which are lost and so contest nothing.
-	unforked
-	// noVersion counts for the numbers of a gap, and takes the place of a claim that is in doubt.
+	// No block counts of the unrecorded numbers below an [Old] position. Its reader may have crossed from a branch
+	// that is lost, and so contests nothing.
+	unrecorded
+	// noVersion counts for the numbers of a gap.
 	noVersion
 	claimBits = 2
 )
 
 // bottom returns the lowest number of which the branch claims a block.
 func (b *branch) bottom() uint64 {
-	if b.below == noVersion {
+	if b.below != uncontested {
 		return b.first
 	}
 	return b.low
@@ -159,7 +159,7 @@ func (t *tree) skip(last uint64) {
 	if last <= t.Seq {
 		return
 	}
-	if t.dropTrail(); t.main().ref != 0 {
+	if t.trail = nil; t.main().ref != 0 {
 		t.branches = slices.Insert(t.branches, 0, &branch{low: t.Seq + 1, first: t.Seq + 1})
 	} else if t.main().first > t.main().low && t.main().low <= t.vague {
 		t.main().first = t.Seq + 1 // the hash that named this number's version goes

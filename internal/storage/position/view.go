@@ -75,9 +75,6 @@ func (t *tree) judge(history History, first, last uint64) *view {
 	t.followTrail(history)
 	v := newView(history, first, last)
 	for _, b := range t.branches {
-		if b.below == unforked && first == 0 && v.forked(min(b.last, t.vague)) {
-			b.below = noVersion
-		}
 		v.excuse(b, t.began)
 	}
 	v.walk(t.main(), t.Hash)
@@ -141,11 +138,6 @@ func (v *view) unnamedEnd(b Block) bool {
 		return v.find(b.Seq+1, meets) != nil
 	}
 	return v.find(b.Seq, func(twin *verdict) bool { return twin.Hash == b.Hash && twin.Lineage != b.Lineage }) != nil
-}
-
-// forked reports whether any held number up to a given one is contested.
-func (v *view) forked(last uint64) bool {
-	return slices.ContainsFunc(v.between(0, last), func(b verdict) bool { return v.contested(b.Seq) })
 }
 
 // excuse has those blocks hidden that a branch passes without a claim, and that its reader would not expect:

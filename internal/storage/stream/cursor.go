@@ -80,14 +80,10 @@ func (c Cursor) Positions() []position.Position {
 
 // String returns opaque, URL-safe text that is never empty.
 func (c Cursor) String() string {
-	if slices.ContainsFunc(c, func(m position.Mark) bool { return m != position.Mark{Position: m.Position} }) {
-		return textOf(marksPrefix, position.AppendMarks(nil, c))
+	if len(c) == 0 {
+		return textOf(plainPrefix, nil) // which every release reads
 	}
-	b := make([]byte, 0, len(c)*position.Size+crc32.Size)
-	for _, m := range c {
-		b = m.Append(b)
-	}
-	return textOf(plainPrefix, b)
+	return textOf(marksPrefix, position.AppendMarks(nil, c))
 }
 
 // Short is String for a cursor that may go in a URL. Beyond shortBytes it gives up anchors, the furthest first, which

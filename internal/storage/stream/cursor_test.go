@@ -42,7 +42,7 @@ func TestTheTextOfACursorIsFixedAndURLSafe(t *testing.T) {
 	}
 	for text, want := range map[string]stream.Cursor{
 		"c1_____w": nil,
-		"c1AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAB_sAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAATKWm3A":       twoProducers[:1],
+		"c1AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAB_sAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAATKWm3A":       {position.Old(twoProducers[0].Position)},
 		"c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwksuYYfsggJAAAAAAHZbxyF": parsed(t, st.After(alice[8]), "b9861fb2"),
 		"c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwksuYYfsgUJAwAAAAH_GAeV": parsed(t, st.After(alice[8]), "00000006b9861fb2"),
 		withTrail:    rewritten("c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAhEAAAAAAcIAAAAAgGAgIDYDwFXT9gb"),
@@ -51,7 +51,7 @@ func TestTheTextOfACursorIsFixedAndURLSafe(t *testing.T) {
 		"c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwk_uYYfsgAAAAQBW4qx3gQB1kLfoC4IzJQvSq-oP19Ot1RjhGFoGvrn_9qH37zCEh6JyPKEIAgDdR2iB0lA30jmwuZznBcZRA": withSiblings,
 	} {
 		got, err := stream.Parse(text)
-		stillWritten := strings.HasPrefix(text, "c1") || strings.HasPrefix(text, "c6")
+		stillWritten := want == nil || strings.HasPrefix(text, "c6")
 		if err != nil || !slices.Equal(got, want) || stillWritten && want.String() != text || url.QueryEscape(text) != text {
 			t.Errorf("%s parses as %v, %v, and should be %s", text, got, err, want)
 		}

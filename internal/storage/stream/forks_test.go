@@ -167,7 +167,7 @@ func TestAForkAtAnyDepthIsHandedOverThoughTheBodiesAfterItAreTheSame(t *testing.
 func TestAForkIsHandedOverThoughTheNodeHoldsTheReadersLaterHeaders(t *testing.T) {
 	old, other := signed(60), signed(60, otherBytes(12, 13))
 	for joint := 12; joint < 60; joint++ {
-		readerOf(t, old).resume(storeWith(t, slices.Concat(other[:joint], old[joint:])...)).want(other[:joint], joint)
+		readerOf(t, nil).resume(storeWith(t, slices.Concat(other[:joint], old[joint:])...)).want(other[:joint], joint)
 	}
 }
 
@@ -359,8 +359,9 @@ func TestAnOldPositionGetsEveryVersionOfAContestedNumberOnce(t *testing.T) {
 	const all = "conflict(a3) conflict(a1)? +a1? conflict(a2)? +a2? +a3'? +a3? " +
 		"conflict(a4)? +a4? conflict(a5)? +a5? conflict(a6)? +a6? conflict(a7)? +a7? a9"
 	for lineage, want := range map[string]string{
-		"":               "conflict(a3) +a3'? +a3? a9",
-		ref:              all, // its key has forked, so it may have crossed from a lost branch anywhere
+		"unknown":        all,
+		"skip":           "conflict(a3) +a3'? +a3? a9",
+		ref:              all, // it may have crossed from a lost branch anywhere
 		"00000006" + ref: all,
 	} {
 		f := stream.Follow(s, parsed(t, st.After(items[7]), position.Lineage(lineage)))
@@ -369,17 +370,17 @@ func TestAnOldPositionGetsEveryVersionOfAContestedNumberOnce(t *testing.T) {
 	}
 }
 
-// The reader took other versions of 10 to 12, which are lost. The node hears of the fork at 3 only after the upgrade.
-func TestAnOldPositionGetsTheBlocksBesideALostBranchOnceItsNodeKnowsOfAnyFork(t *testing.T) {
-	items, r := signed(41), readerOf(t, nil)
-	s := storeWith(t, items...)
-	f := stream.Follow(s, parsed(t, st.After(items[39]), position.Lineage(fmt.Sprintf("%08x", uint64(items[39].Header.Lineage())>>32))))
-	r.take(expect(t, f, "a41")[0]) // so far it is like a reader of a key that never forked
-	st.Save(t, s, 0, signed(3, otherBytes(3, 3))[2])
-	r.resume(s).resume(s).want(items[9:12], 0)
-	r = readerOf(t, nil)
-	r.drain(f)
-	r.want(items[9:12], 0)
+// The reader took other versions of 10 to 12, which are lost. No node knows of a fork.
+func TestAnOldPositionGetsTheBlocksBesideALostBranch(t *testing.T) {
+	items := signed(41)
+	s, at := storeWith(t, items...), st.After(items[39])
+	firstCursor, _ := position.ParseOldCursor("c1", at.Append(nil))
+	for _, old := range []stream.Cursor{firstCursor, parsed(t, at, position.Lineage(fmt.Sprintf("%08x", uint64(items[39].Header.Lineage())>>32)))} {
+		r, f := readerOf(t, old), stream.Follow(s, old)
+		r.drain(f)
+		r.want(items[9:12], 0)
+		expect(t, stream.Follow(s, f.Cursor()), "")
+	}
 }
 
 func TestACheckpointFollowsEverySibling(t *testing.T) {

@@ -153,24 +153,6 @@ func (f *Follower) awaitLatest(l *lane) {
 	l.deadline = 0
 }
 
-// awaitTrail reports whether the block of a lane's next number has to wait, since the node is still to get earlier ones
-// that an old cursor's trail shows. Taking it ends the trail, and every block that is unchecked then comes again.
-func (f *Follower) awaitTrail(l *lane, next *block.Header) bool {
-	seq := l.Unchecked()
-	if f.waits == nil || next == nil || next.Seq <= l.Seq || seq < f.store.Base(l.Producer) || len(f.store.Versions(l.Producer, seq)) > 0 {
-		return false
-	}
-	now := f.waits.now()
-	age, _ := f.store.Age(next, now)
-	deadline := max(1, now-age+Patience)
-	if f.over(l, deadline) {
-		return false
-	}
-	f.enlist(l)
-	l.deadline = deadline
-	return true
-}
-
 // enlist comes before a lane is given a deadline.
 func (f *Follower) enlist(l *lane) {
 	if l.deadline == 0 {

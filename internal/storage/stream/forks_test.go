@@ -167,7 +167,7 @@ func TestAForkAtAnyDepthIsHandedOverThoughTheBodiesAfterItAreTheSame(t *testing.
 func TestAForkIsHandedOverThoughTheNodeHoldsTheReadersLaterHeaders(t *testing.T) {
 	old, other := signed(60), signed(60, otherBytes(12, 13))
 	for joint := 12; joint < 60; joint++ {
-		readerOf(t, nil).resume(storeWith(t, slices.Concat(other[:joint], old[joint:])...)).want(other[:joint], joint)
+		readerOf(t, old).resume(storeWith(t, slices.Concat(other[:joint], old[joint:])...)).want(other[:joint], joint)
 	}
 }
 
@@ -376,7 +376,7 @@ func TestAnOldPositionGetsTheBlocksBesideALostBranch(t *testing.T) {
 	s, at := storeWith(t, items...), st.After(items[39])
 	firstCursor, _ := position.ParseOldCursor("c1", at.Append(nil))
 	for _, old := range []stream.Cursor{firstCursor, parsed(t, at, position.Lineage(fmt.Sprintf("%08x", uint64(items[39].Header.Lineage())>>32)))} {
-		r, f := readerOf(t, old), stream.Follow(s, old)
+		r, f := readerOf(t, nil), stream.Follow(s, old)
 		r.drain(f)
 		r.want(items[9:12], 0)
 		expect(t, stream.Follow(s, f.Cursor()), "")

@@ -109,8 +109,8 @@ func (e *SequenceError) Error() string {
 
 // AmbiguousError is the cause of [ErrAmbiguous]. Nothing was published.
 type AmbiguousError struct {
-	// Earlier is the block that has the same bytes. A publish with that number waits for it.
-	// It is zero if the first try may be any block before this node's history.
+	// Earlier is the block that has the same bytes or request ID. A publish of its bytes with that number waits for it.
+	// It is zero if an earlier try may lie before this node's history, or on another node with the key.
 	Earlier uint64
 	// Next is the number with which a publish makes a new block.
 	Next uint64
@@ -146,6 +146,8 @@ func (e *UnknownOutcomeError) Error() string {
 type LostError struct {
 	Producer Key
 	Seq      uint64
+	// Skipped says that the block lies before this node's checkpoint, and cannot be replaced. [Node.ForceReady] lets the key go on without it.
+	Skipped bool
 }
 
 func (e *LostError) Error() string { return (*chain.LostError)(e).Error() }

@@ -86,7 +86,9 @@ func (c *trialChecker) answers(j *job) {
 		switch t.Code {
 		case "ambiguous":
 			c.Checked["refusals of a possible retry"]++
-			if t.Earlier == 0 || t.Next <= t.Earlier || t.Asked > 0 || i == 0 && !j.Common {
+			// A node that has lost its record of who made the key's blocks cannot rule out that another node has the first try.
+			retryByID := i > 0 && (j.Style == withID || j.Style == impatient)
+			if t.Earlier == 0 && !retryByID || t.Next <= t.Earlier || t.Asked > 0 || i == 0 && !j.Common {
 				c.fail(1, "ambiguous", "%v, with the numbers %d and %d, to try %d", r, t.Earlier, t.Next, i+1)
 			}
 		case "lost_block":

@@ -72,7 +72,7 @@ func (m *mixer) persist(j *job, body []byte, seq uint64, query url.Values, patie
 			return last
 		case last.Code == "ambiguous" && i == 0:
 			seq = last.Next
-		case last.Code == "ambiguous":
+		case last.Code == "ambiguous" && last.Earlier > 0:
 			seq = last.Earlier
 		case !again || j.Style == unrepeated:
 			return last

@@ -112,7 +112,10 @@ func (n *Node) publish(rs *cstypes.RoundState) error {
 	} else if signed, ok := errors.AsType[*larkcast.SignedError](err); ok {
 		draft.Seq, draft.Replace = signed.Seq, true
 	}
-	if draft.Replace {
+	if doubt, ok := errors.AsType[*larkcast.AmbiguousError](err); ok && doubt.Earlier == 0 {
+		draft.Seq = doubt.Next // a proposal that comes twice does no harm
+	}
+	if draft.Seq != larkcast.NextSeq {
 		_, err = n.lark.SubmitDraft(n.ctx, draft)
 	}
 	if errors.Is(err, larkcast.ErrAmbiguous) { // it was published before a restart

@@ -65,11 +65,11 @@ func (c *publishCommand) Run() error {
 func withAdvice(err error, id larkcast.BlockID) error {
 	if doubt, ok := errors.AsType[*larkcast.AmbiguousError](err); ok {
 		if doubt.Earlier == 0 {
-			return fmt.Errorf("the first try may have made a block that lies before this node's history: "+
-				"look for it on a node that has those blocks, and if it is not there repeat the command with --seq %d", doubt.Next)
+			return fmt.Errorf("an earlier try may have made a block that lies before this node's history, or on another node with this key: "+
+				"look for it there, and if there is none repeat the command with --seq %d", doubt.Next)
 		}
-		return fmt.Errorf("block %d has the same bytes, and this may be a retry of it: "+
-			"repeat the command with --seq %[1]d to wait for that block, or with --seq %d to make a new one", doubt.Earlier, doubt.Next)
+		return fmt.Errorf("block %d has the same bytes or request ID, and this may be a retry of it: "+
+			"repeat the command with --seq %[1]d to wait for that block if the bytes are the same, or with --seq %d to make a new one", doubt.Earlier, doubt.Next)
 	}
 	if unknown, ok := errors.AsType[*client.UnknownError](err); ok {
 		return fmt.Errorf("%w; to make sure that it is published once, repeat the command with --retry %s", err, unknown.RequestID)

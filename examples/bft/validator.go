@@ -165,6 +165,10 @@ func (v *Validator) onVotes(votes []larkcast.Vote) {
 func (v *Validator) propose(ctx context.Context) bool {
 	draft := larkcast.Draft{Producer: v.key, Label: label(v.Ledger.height(), v.Round), Body: encode(Proposal{v.choose(), v.Ledger.Proof})}
 	_, err := v.node.SubmitDraft(ctx, draft)
+	if doubt, ok := errors.AsType[*larkcast.AmbiguousError](err); ok && doubt.Earlier == 0 {
+		draft.Seq = doubt.Next // a proposal that comes twice does no harm
+		_, err = v.node.SubmitDraft(ctx, draft)
+	}
 	// The key runs on this node alone. So a number that only the guard knows of was signed just before a crash
 	// or a failed save, and never left. With a standby node, this would be an operator's decision.
 	if signed, ok := errors.AsType[*larkcast.SignedError](err); ok {

@@ -68,6 +68,9 @@ func TestAPredecessorBelowTheProducersBaseThatIsLostStopsNoKey(t *testing.T) {
 	w.ready(w.nodes...)
 	w.nodes[5].kill()
 	next := w.nodes[0].answer(w.body(100), 3)
+	w.nodes[0].wantLostBelow(next, 1)
+	w.nodes[0].turn(w.nodes[0].ForceReady)
+	next = w.nodes[0].answer(w.body(100), 0)
 	w.until(10*time.Second, "block 3 is confirmed", func() bool { return next.Confirmed })
 }
 
@@ -103,6 +106,10 @@ func TestACheckpointOnEveryReplicaAndTheProducerExcusesNoPredecessor(t *testing.
 				w.nodes[4].kill()
 			}
 			began, next := w.clock.Now(), w.nodes[0].answer(w.body(100), 41)
+			if holderDies {
+				w.nodes[0].wantLostBelow(next, 40)
+				w.nodes[0].turn(w.nodes[0].ForceReady)
+			}
 			w.until(10*time.Second, "block 41 is confirmed", func() bool { return next.Confirmed })
 			if t.Log("confirmed after", w.clock.Now()-began); !holderDies {
 				w.wantCopiesWhenConfirmed(next, own[0].Header)

@@ -131,6 +131,8 @@ func TestABlockBetweenTwoLostOnesIsConfirmed(t *testing.T) {
 	}
 	w.run(time.Second)
 	w.isolate()
+	n.wantLostBelow(between, 1)
+	n.replace(1)
 	w.confirm(between)
 }
 

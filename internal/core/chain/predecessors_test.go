@@ -192,6 +192,8 @@ func TestAMissingVersionExcusesNoPredecessorBelowIt(t *testing.T) {
 			for _, n := range w.nodes {
 				n.Validate = nil
 			}
+			w.nodes[0].wantLostBelow(last, 2)
+			w.nodes[0].replace(2)
 			w.wantCopiesWhenConfirmed(last, first)
 		})
 	}

@@ -84,8 +84,11 @@ func (n Node) PublishNotes(s *chain.Status) (notes []Note) {
 	return notes
 }
 
-// Replacing tells how to replace a lost block.
+// Replacing tells how to replace a lost block, or to do without one that cannot be replaced.
 func Replacing(lost *chain.LostError) string {
+	if lost.Skipped {
+		return "It lies before this node's history. If no node that is away has it, go on without it: `larkcast force-ready`"
+	}
 	return fmt.Sprintf("If no node that is away has it, replace it: `larkcast publish --producer %[1]s --seq %[2]d --replace FILE`, "+
 		"POST /v1/blocks?producer=%[1]s&seq=%[2]d&replace=true, or Draft.Replace in Go", lost.Producer, lost.Seq)
 }

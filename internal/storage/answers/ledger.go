@@ -32,6 +32,8 @@ type entry struct {
 	request string
 	// witnessed says that the book saw that request.
 	witnessed bool
+	// elsewhere says that another node has signed the block. It is not stored.
+	elsewhere bool
 	// unsaved says that the request's block is not yet known to be on this node's disk.
 	unsaved bool
 	// aboveHole says that the book had not accounted for all earlier numbers when it made the entry.
@@ -50,7 +52,7 @@ func compareEntries(a, b *entry) int {
 	return cmp.Or(cmp.Compare(a.seq, b.seq), bytes.Compare(a.Hash[:], b.Hash[:]), cmp.Compare(a.Label, b.Label))
 }
 
-// query picks some of the entries with one content.
+// query picks some of the entries with one content, or of all if that is zero.
 type query struct {
 	Content
 	trait trait
@@ -62,6 +64,7 @@ type trait uint8
 const (
 	madeByID trait = iota
 	unwitnessed
+	madeElsewhere
 	unreturned
 	returned
 )
@@ -69,10 +72,13 @@ const (
 // queries returns those that pick the entry.
 func (e *entry) queries() (all []query) {
 	if e.request != "" {
-		all = append(all, query{e.Content, madeByID, e.request})
+		all = append(all, query{trait: madeByID, id: e.request})
 	}
 	if !e.witnessed {
 		all = append(all, query{Content: e.Content, trait: unwitnessed})
+	}
+	if e.elsewhere {
+		all = append(all, query{trait: madeElsewhere})
 	}
 	if e.returned {
 		all = append(all, query{Content: e.Content, trait: returned})

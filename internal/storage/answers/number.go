@@ -1,26 +1,30 @@
 package answers
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// AmbiguousError refuses a publish which may be a retry of block Earlier or mean a new
-// block Next with the same bytes and label. Earlier is zero if the first try may be any block before the node's history.
+// AmbiguousError refuses a publish which may be a retry of block Earlier or mean a new block Next.
+// Earlier is zero if the first try may be a block that the node has not seen, or keeps no longer.
 type AmbiguousError struct {
 	Earlier, Next uint64
 }
 
 func (e *AmbiguousError) Error() string {
 	if e.Earlier == 0 {
-		return fmt.Sprintf("the first try may have made a block that lies before this node's history: "+
-			"look for it on a node that has those blocks, and if it is not there publish with seq %d", e.Next)
+		return fmt.Sprintf("an earlier try may have made a block that lies before this node's history, or on another node with this key: "+
+			"look for it there, and if there is none publish with seq %d", e.Next)
 	}
-	return fmt.Sprintf("block %d has the same bytes, and this may be a retry of it: "+
-		"publish with seq %[1]d to wait for that block, or with seq %d to make a new one", e.Earlier, e.Next)
+	return fmt.Sprintf("block %d has the same bytes or request ID, and this may be a retry of it: "+
+		"publish its bytes with seq %[1]d to wait for that block, or publish with seq %d to make a new one", e.Earlier, e.Next)
 }
 
 // ErrUnseen refuses a publish without a number while the node lacks earlier blocks of the key that it knows nothing of.
@@ -42,6 +46,8 @@ type Request struct {
 	// Behind says that the requests before it have just got the numbers below, and are to be saved with it.
 	// None of them has its content. Unless it gets the next number, the answer means nothing.
 	Behind bool
+	// Now is the time, as the store counts it.
+	Now env.Time
 	// Attempt, unless it is nil, will tell what has become of a new number.
 	Attempt *Attempt
 }
@@ -83,53 +89,67 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (seq uint64,
 	return seq, nil
 }
 
-// choose numbers a request that gave no number.
+// choose numbers a request that gave no number. It gives a new one only if nothing points to an earlier try.
 func (b *Book) choose(l *ledger, r Request, next uint64, latest *block.Header) (uint64, error) {
-	// last returns the highest retained block with the request's content and a trait, or zero.
-	last := func(t trait, id string) uint64 {
-		return l.last(query{r.Content, t, id}, func(e *entry) bool { return e.seq < next && b.mayExist(e, latest) })
-	}
-	if own := last(madeByID, r.ID); own != 0 {
+	retained := func(e *entry) bool { return e.seq < next && b.mayExist(e, latest) }
+	alike := func(t trait) uint64 { return l.last(query{Content: r.Content, trait: t}, retained) }
+	sameID := query{trait: madeByID, id: r.ID}
+	if own := l.last(sameID, func(e *entry) bool { return e.Content == r.Content && retained(e) }); own != 0 {
 		isLatest := latest != nil && own == latest.Seq
 		if own < b.store.Base(r.Producer) && b.store.Find(r.Producer, own, r.Hash) == nil && !isLatest {
 			return 0, &AmbiguousError{own, next} // the node cannot see whether that try became a block
 		}
 		return own, nil
 	}
-
 	var firstTry uint64 // a block that an earlier try of this request may have made
 	switch {
 	case r.ID != "" && !r.Retry:
 		return next, nil
 	case r.ID != "":
-		firstTry = last(unwitnessed, "")
+		firstTry = cmp.Or(l.last(sameID, retained), alike(unwitnessed))
 	case r.Began != nil:
-		firstTry = max(last(unreturned, ""), r.Began.returnedSince(r.Content))
+		firstTry = max(alike(unreturned), r.Began.returnedSince(r.Content))
 	default:
-		firstTry = max(last(unreturned, ""), last(returned, ""))
+		firstTry = max(alike(unreturned), alike(returned))
 	}
 	switch {
 	case firstTry != 0:
 		return 0, &AmbiguousError{firstTry, next}
 	case latest != nil && l.accounted < latest.Seq:
 		return 0, ErrUnseen
-	case r.ID != "" && l.unseen.seq > 0 && b.recent(l.unseen.made):
-		return 0, &AmbiguousError{0, next}
+	case b.mayLieUnseen(l, r), r.ID != "" && l.last(query{trait: madeElsewhere}, retained) != 0:
+		return 0, &AmbiguousError{0, next} // a node that has signed for the key may have the first try pending
 	}
 	return next, nil
 }
 
-// mayLieBelow reports whether a numbered request may repeat a block that other nodes retain, and that lies before
-// this node's history. To call its number wrong would tell the caller that the block is not its own.
+// mayLieUnseen reports whether a request's first try may be among the blocks that the book has never seen. For one that
+// says it is a retry they need only be new to the book. Any other counts them if the node has skipped them, so that they have not expired.
+func (b *Book) mayLieUnseen(l *ledger, r Request) bool {
+	ofKey := func(s store.Skip) bool { return s.Producer == r.Producer }
+	return l.unseen.seq > 0 && b.recent(l.unseen.made) && (r.ID != "" || slices.ContainsFunc(b.store.Skips(r.Now), ofKey))
+}
+
+// mayLieBelow reports whether a numbered request may repeat a block that lies before this node's history, and of which
+// the chain cannot tell. To call its number wrong would tell the caller that the block is not its own.
 func (b *Book) mayLieBelow(l *ledger, r Request, latest *block.Header) bool {
-	if r.Seq >= b.store.Base(r.Producer) || len(b.store.Versions(r.Producer, r.Seq)) > 0 {
-		return false
-	}
-	if latest != nil && latest.Seq == r.Seq && ContentOf(latest) != r.Content {
+	if r.Seq >= b.store.Base(r.Producer) {
 		return false
 	}
 	own, _ := l.find(r.Content, r.Seq)
-	return b.recent(own.made) || r.Seq <= l.unseen.seq && b.recent(l.unseen.made)
+	known := b.store.Versions(r.Producer, r.Seq)
+	isOwn := func(h *block.Header) bool { return ContentOf(h) == r.Content }
+	if slices.ContainsFunc(known, isOwn) {
+		return false
+	}
+	if latest != nil && latest.Seq == r.Seq {
+		if isOwn(latest) { // the chain would call it expired, though other nodes may retain it
+			return !own.confirmed && (b.recent(own.made) || r.Seq <= l.unseen.seq && b.recent(l.unseen.made))
+		}
+		known = append(known, latest)
+	}
+	// A replacement outlasts the version that it was added to.
+	return own.confirmed || !slices.ContainsFunc(known, func(h *block.Header) bool { return !h.Replaces })
 }
 
 // reserve notes that a request is about to make a new block.

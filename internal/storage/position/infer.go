@@ -39,7 +39,7 @@ func bySaving(a, b Block) int {
 func (m Mark) through(at Position, history History, network Network, before func(*view, Block) func(Block) bool) Mark {
 	r := NewReader(m, history, new(Memory))
 	r.lookAtAll(max(m.Seq+1, at.Seq))
-	last := r.view.find(at.Seq, name{hash: at.Hash}.matches)
+	last := r.view.find(at.Seq, func(b *verdict) bool { return b.Hash == at.Hash && !b.corrects })
 	if last == nil {
 		return Mark{Position: at}
 	}
@@ -72,7 +72,7 @@ func (r *Reader) takeAll(network Network, match func(Block) bool) {
 	for i := range r.view.blocks {
 		if b := &r.view.blocks[i]; b.owed() && match(b.Block) {
 			r.skip(b.Seq - 1)
-			r.take(b.Block, network)
+			r.take(b.Block, r.view.held(b.Seq), network)
 		}
 	}
 }

@@ -17,16 +17,22 @@ type Memory struct {
 	contested recent // siblings and the versions beside them, which a long run without forks must not push out
 }
 
-// recent is a set that forgets its older half when it is full.
+// recent is a set that forgets its older half when it is full. An entry is true if its block was handed over as accepted.
 type recent struct{ newer, older map[uint64]bool }
 
-func (s *recent) has(id uint64) bool { return s.newer[id] || s.older[id] }
+func (s *recent) has(id uint64) bool {
+	_, newer := s.newer[id]
+	_, older := s.older[id]
+	return newer || older
+}
 
-func (s *recent) add(id uint64) {
+func (s *recent) accepted(id uint64) bool { return s.newer[id] || s.older[id] }
+
+func (s *recent) add(id uint64, accepted bool) {
 	if s.newer == nil || len(s.newer) == Remembered {
 		s.newer, s.older = map[uint64]bool{}, s.newer
 	}
-	s.newer[id] = true
+	s.newer[id] = accepted
 }
 
 // id names a block in the reader's Memory. The seed is the reader's own, so no producer can make two blocks collide,
@@ -37,6 +43,18 @@ func (r *Reader) id(p Position) uint64 { return maphash.Comparable(r.seed, p) }
 func (r *Reader) Handed(p Position) bool {
 	id := r.id(p)
 	return r.memory.numbered.has(id) || r.memory.contested.has(id)
+}
+
+// accepted reports whether this stream has handed a block over as accepted.
+func (r *Reader) accepted(p Position) bool {
+	id := r.id(p)
+	return r.memory.numbered.accepted(id) || r.memory.contested.accepted(id)
+}
+
+// handed is Handed for a held block. The body of a correction may have come as rejected, which does not count.
+func (r *Reader) handed(b *verdict) bool {
+	p := Position{b.Producer, b.Seq, b.Hash}
+	return r.Handed(p) && (!b.corrects || r.accepted(p))
 }
 
 // Had reports whether the stream or its mark remembers that a block was taken, whatever has expired since.
@@ -51,15 +69,15 @@ func (r *Reader) KeepHad(p Position) {
 }
 
 // remember notes a block that is about to be taken.
-func (r *Reader) remember(p Position) {
+func (r *Reader) remember(p Position, accepted bool) {
 	if p.Seq > r.Seq {
-		r.memory.numbered.add(r.id(p))
+		r.memory.numbered.add(r.id(p), accepted)
 		return
 	}
-	r.memory.contested.add(r.id(p))
+	r.memory.contested.add(r.id(p), accepted)
 	for _, b := range r.history(p.Seq, p.Seq) {
 		if other := (Position{b.Producer, b.Seq, b.Hash}); r.Handed(other) {
-			r.memory.contested.add(r.id(other))
+			r.memory.contested.add(r.id(other), r.accepted(other))
 		}
 	}
 }
@@ -70,7 +88,7 @@ func (r *Reader) rememberProven() {
 	for i := range r.view.blocks {
 		b := &r.view.blocks[i]
 		if p := (Position{b.Producer, b.Seq, b.Hash}); b.by != nil && r.view.contested(b.Seq) && !r.Handed(p) {
-			r.memory.contested.add(r.id(p))
+			r.memory.contested.add(r.id(p), false)
 		}
 		r.keepIfEnd(b.Block)
 	}

@@ -170,7 +170,7 @@ func (r *Reader) look(first, last uint64) {
 	r.view = r.judge(r.history, first, last)
 	for i := range r.view.blocks {
 		b := &r.view.blocks[i]
-		b.taken = b.taken || r.Handed(Position{b.Producer, b.Seq, b.Hash})
+		b.taken = b.taken || r.handed(b)
 	}
 	r.rememberProven()
 	if !r.forgot {
@@ -226,8 +226,10 @@ func (r *Reader) Take(h *block.Header, network Network) {
 		r.lookAtAll(r.Seq + 1)
 	}
 	next, unnamed := h.Seq > r.Seq, r.main().ref == 0
-	r.remember(Position{h.Producer, h.Seq, h.Hash})
-	r.take(Block{Header: h, Lineage: h.Lineage()}, network)
+	versions := r.history(h.Seq, h.Seq)
+	rejected := slices.ContainsFunc(versions, func(held Block) bool { return held.Rejected && held.SameBlock(h) })
+	r.remember(Position{h.Producer, h.Seq, h.Hash}, !rejected)
+	r.take(Block{Header: h, Lineage: h.Lineage(), Rejected: rejected}, versions, network)
 	if next {
 		r.view = nil
 	}
@@ -239,7 +241,8 @@ func (r *Reader) Take(h *block.Header, network Network) {
 	}
 }
 
-func (r *Reader) take(b Block, network Network) {
+// take moves the reader over one of the held versions of a number.
+func (r *Reader) take(b Block, versions []Block, network Network) {
 	r.trail = nil
 	left := r.main()
 	on := left
@@ -255,6 +258,7 @@ func (r *Reader) take(b Block, network Network) {
 		r.view.note(b, on)
 		r.keepIfEnd(b)
 	}
+	r.nameHeader(b, on, versions)
 	r.siblings++
 	if b.Seq > r.Seq {
 		r.branches[slices.Index(r.branches, on)], r.branches[0] = left, on
@@ -283,7 +287,12 @@ func (r *Reader) nameOrForget(left *branch) {
 
 // note records that a branch has gained a block.
 func (v *view) note(b Block, on *branch) {
-	take(v.versions(b.Seq), b.Hash)
+	versions := v.versions(b.Seq)
+	for i := range versions {
+		if held := &versions[i]; held.Hash == b.Hash && !corrects(held.Block, b) {
+			held.taken = true
+		}
+	}
 	if held := v.find(b.Seq, func(held *verdict) bool { return held.Lineage == b.Lineage }); held != nil {
 		held.by = on
 	}
@@ -291,6 +300,12 @@ func (v *view) note(b Block, on *branch) {
 
 // link adds a block to the tree, and returns the branch that has it.
 func (r *Reader) link(b Block) *branch {
+	passed := func(held *verdict) bool {
+		return held.corrects && held.Lineage == b.Lineage && slices.Contains(r.branches, held.by)
+	}
+	if twin := r.view.find(b.Seq, passed); twin != nil {
+		return twin.by
+	}
 	on := r.branchBefore(b)
 	on.extend(b, max(r.Seq, b.Seq))
 	child := r.view.find(b.Seq+1, func(next *verdict) bool {

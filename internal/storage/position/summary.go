@@ -35,6 +35,9 @@ func (s *summary) add(v *view, i int) {
 		return
 	}
 	text := binary.BigEndian.AppendUint64(make([]byte, 0, 8+Size), s.digest)
+	if b.corrects {
+		text = append(text, 1) // a summary from before the correction must not cover it
+	}
 	sum := sha256.Sum256(Position{Seq: b.Seq, Hash: b.Hash}.Append(text))
 	*s = summary{first: cmp.Or(s.first, b.Seq), last: placeOf(b.Block), digest: binary.BigEndian.Uint64(sum[:])}
 }

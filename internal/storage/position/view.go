@@ -23,6 +23,8 @@ type Block struct {
 	Archived bool
 	// Expired says that it was past the retention already when it was saved.
 	Expired bool
+	// Rejected says that the application has rejected this header.
+	Rejected bool
 }
 
 // History returns the blocks of one producer that a node holds from first to last, by number.
@@ -31,9 +33,10 @@ type History func(first, last uint64) []Block
 // verdict is what a mark says of a held block.
 type verdict struct {
 	Block
-	by      *branch // a branch that has this very header
-	taken   bool    // the reader has this body under this number
-	assumed bool    // it would count as taken if its number were not contested
+	by       *branch // a branch that has this very header
+	taken    bool    // the reader has this body under this number
+	assumed  bool    // it would count as taken if its number were not contested
+	corrects bool    // it is a correction
 	// unproven says that a branch passes this number, and the node lacks the headers to tell through which version.
 	unproven bool
 	parted   bool // and that branch is known to differ from the node's blocks nearby
@@ -50,7 +53,7 @@ func (b *verdict) owed() bool { return !b.taken && !b.hidden }
 // view is a node's blocks from some number on, judged against a tree.
 type view struct {
 	first  uint64
-	blocks []verdict // by number, then by hash
+	blocks []verdict // by number, then by hash, then the accepted first
 	parted bool      // some branch differs from these blocks
 	waited bool      // the summary covers doubtful blocks
 }
@@ -65,8 +68,9 @@ func newView(history History, first, last uint64) *view {
 		if a.Seq != b.Seq {
 			return cmp.Compare(a.Seq, b.Seq)
 		}
-		return cmp.Or(bytes.Compare(a.Hash[:], b.Hash[:]), cmp.Compare(a.Serial, b.Serial))
+		return cmp.Or(bytes.Compare(a.Hash[:], b.Hash[:]), acceptedFirst(a.Block, b.Block), cmp.Compare(a.Serial, b.Serial))
 	})
+	v.findCorrections()
 	return v
 }
 
@@ -85,6 +89,9 @@ func (t *tree) judge(history History, first, last uint64) *view {
 		b := &v.blocks[i]
 		b.hidden = b.unproven && !b.taken && !b.parted && !v.contested(b.Seq) && !t.sought(v, b)
 		b.doubtful = b.hidden && !b.Archived && (b.Seq > t.began || b.beyond && !t.open())
+		if b.corrects && b.taken && !t.tookCorrected(v, b) {
+			b.taken, b.unproven = false, true
+		}
 	}
 	t.summary.apply(v)
 	return v
@@ -105,6 +112,14 @@ func (v *view) between(first, last uint64) []verdict {
 }
 
 func (v *view) versions(seq uint64) []verdict { return v.between(seq, seq) }
+
+// held returns the versions of a number without their verdicts.
+func (v *view) held(seq uint64) (blocks []Block) {
+	for _, b := range v.versions(seq) {
+		blocks = append(blocks, b.Block)
+	}
+	return blocks
+}
 
 // find returns the first version of a number that matches, or nil.
 func (v *view) find(seq uint64, match func(*verdict) bool) *verdict {

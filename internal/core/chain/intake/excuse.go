@@ -49,30 +49,22 @@ func (ws *Wants) PutsOff(l *logs.Log, seq uint64, hash ident.Hash) bool {
 	return slices.ContainsFunc(versions, func(w *Want) bool { return w.Header.Hash == hash && ws.putOff(w) })
 }
 
-// SoughtInVain has the latest blocks whose missing predecessors no peer has supplied in this run.
-type SoughtInVain []block.Ref
-
 const maxSoughtInVain = 4096
 
-// SeekPredecessors reports whether any of the versions that some blocks name, from a number on, may yet come. Each is sought once.
-func (ws *Wants) SeekPredecessors(l *logs.Log, orphans []*block.Header, from uint64, inVain *SoughtInVain) (pending bool) {
-	for _, h := range orphans {
-		switch {
-		case h.Seq <= from || slices.Contains(*inVain, h.Ref()):
-		case ws.seekPredecessor(l, h):
-			pending = true
-		default:
-			*inVain = env.AppendLatest(*inVain, maxSoughtInVain, h.Ref())
-		}
+// SeekPredecessor has the peers asked for the version that a block names. It reports whether one serves it, or some have yet
+// to answer for the first time. It waits for no application, neither here nor on a sentry: that may defer the version for good.
+// A version that the block cannot do without is sought again, since its holder may return.
+func (ws *Wants) SeekPredecessor(l *logs.Log, h *block.Header) (pending bool) {
+	b, p := ws.backlogs.Of(l), store.Position{Producer: l.Key, Seq: h.Seq - 1, Hash: h.Prev}
+	before := slices.Contains(b.soughtInVain, h.Ref())
+	if before && !ws.logs.NeedsPredecessor(h) {
+		return false
+	}
+	versions, _ := ws.Between(l, p.Seq, p.Seq)
+	pending = slices.ContainsFunc(versions, func(w *Want) bool { return h.Follows(w.Header) && w.Owed() && !ws.putOff(w) }) ||
+		ws.versions.Seek(p) && !ws.versions.onlyDeferred(p) && !before
+	if !pending && !before {
+		b.soughtInVain = env.AppendLatest(b.soughtInVain, maxSoughtInVain, h.Ref())
 	}
 	return pending
-}
-
-// seekPredecessor has the peers asked for the version that a block names. It reports whether some have yet to answer,
-// or one serves it. It waits for no application, neither here nor on a sentry: that may defer the version for good.
-func (ws *Wants) seekPredecessor(l *logs.Log, h *block.Header) (pending bool) {
-	p := store.Position{Producer: l.Key, Seq: h.Seq - 1, Hash: h.Prev}
-	versions, _ := ws.Between(l, p.Seq, p.Seq)
-	return slices.ContainsFunc(versions, func(w *Want) bool { return h.Follows(w.Header) && w.Owed() && !ws.putOff(w) }) ||
-		ws.versions.Seek(p) && !ws.versions.onlyDeferred(p)
 }

@@ -70,6 +70,7 @@ type backlog struct {
 	unserved         []*unserved     // oldest first
 	unadmitted       []unadmitted    // oldest first
 	rejected         []block.Ref     // by the application; oldest first
+	soughtInVain     []block.Ref     // blocks whose missing predecessors no peer has supplied; oldest first
 	rejectedSiblings []*block.Header // those of them whose numbers are held; latest first
 	judged           [2]env.Time     // when it last rejected the next block, and the one that a stream needs below the base
 	undelivered      int             // failures to deliver since a block last arrived

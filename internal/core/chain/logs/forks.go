@@ -15,7 +15,7 @@ import (
 // latestForks is how many of a producer's highest forks count in its head, ends or not.
 const latestForks = 16
 
-// fork is a number of which two bodies or more are held, or a late sibling.
+// fork is a number of which two headers or more are held, or a late sibling.
 type fork struct {
 	seq   uint64
 	print uint32
@@ -112,12 +112,25 @@ func (ls *Set) LoadForks() {
 	}
 }
 
+// loadTwins notes the numbers of a new log that have one body under several headers. The store counts no conflict for those.
+func (ls *Set) loadTwins(l *Log) {
+	held := ls.node.Store.Between(l.Key, 1, MaxSeq)
+	for i := 1; i < len(held); i++ {
+		if held[i].Seq == held[i-1].Seq && held[i].Hash == held[i-1].Hash {
+			ls.NoteVersions(l, held[i].Seq)
+		}
+	}
+	if len(l.forks) > 0 {
+		ls.Refresh(l)
+	}
+}
+
 // NoteVersions brings the forks up to date after the versions of seq have changed. A refresh must follow.
 func (ls *Set) NoteVersions(l *Log, seq uint64) {
 	for _, at := range [...]uint64{seq - 1, seq} {
 		i, known := l.forks.search(at)
 		versions := ls.node.Store.Versions(l.Key, at)
-		if !differ(versions) && !ls.lateSibling(l, at) {
+		if len(versions) < 2 && !ls.lateSibling(l, at) {
 			if known {
 				l.forks = slices.Delete(l.forks, i, i+1)
 			}
@@ -128,7 +141,8 @@ func (ls *Set) NoteVersions(l *Log, seq uint64) {
 		}
 		next := ls.node.Store.Versions(l.Key, at+1)
 		unnamed := func(h *block.Header) bool {
-			return !slices.ContainsFunc(next, func(n *block.Header) bool { return n.Prev == h.Hash })
+			twin := func(other *block.Header) bool { return other.Hash == h.Hash && other.Label != h.Label } // a successor names no label
+			return !slices.ContainsFunc(next, func(n *block.Header) bool { return n.Prev == h.Hash }) || slices.ContainsFunc(versions, twin)
 		}
 		// Nodes may keep different full sets, and must not differ on whether those are ends.
 		end := full(versions) || full(next) || !differ(next) || slices.ContainsFunc(versions, unnamed)

@@ -103,6 +103,11 @@ func (ls *Set) Replaced(h *block.Header) bool {
 	return last != nil && !last.SameBlock(h)
 }
 
+// NeedsPredecessor reports whether a held block's missing predecessor counts: it is not replaced, and may be inside the window.
+func (ls *Set) NeedsPredecessor(h *block.Header) bool {
+	return ls.node.Store.Replacement(h.Producer, h.Seq-1) == nil && !ls.PastWindow(h)
+}
+
 // Branch is what a replica must hold of a block and its predecessors: all that this node can trace.
 type Branch struct {
 	// Stretches begins with the block's own. They lie between the versions that are replaced or missing.

@@ -21,13 +21,15 @@ var (
 	ErrRate        = errors.New("over the network's rate limit for one producer")
 )
 
-// ErrExpired ends the wait for a block that is on this node's disk.
-var ErrExpired = errors.New("the block is saved here, but cannot be confirmed: its number has left retention at the peers")
+// ErrExpired ends the wait for a block that this node has saved.
+var ErrExpired = errors.New("the block cannot be confirmed: its number has left retention at the peers")
 
 // LostError refuses a publish: no peer that answers has an earlier block, so no later one could be confirmed.
 type LostError struct {
 	Producer ident.Key
 	Seq      uint64
+	// Skipped says that it lies before this node's history, so that it cannot be replaced.
+	Skipped bool
 }
 
 func (e *LostError) Error() string {

@@ -170,7 +170,7 @@ func (ks *Keys) reviewLostVersions(p *publisher, l *logs.Log) (asking bool) {
 			return false
 		}
 		outcome := ks.progress(p, b.header, false)
-		outcome.Err = &LostError{p.Key, b.header.Seq}
+		outcome.Err = &LostError{Producer: p.Key, Seq: b.header.Seq}
 		b.tell(outcome)
 		return true
 	})
@@ -191,9 +191,12 @@ func (ks *Keys) holeWaitsHere(l *logs.Log) bool {
 		ks.limiter.LimitOf(l) != "" && slices.ContainsFunc(ks.heads.Claims(l), func(cl *heads.Claim) bool { return cl.Through > l.Through })
 }
 
-// WaiveHoles makes lost blocks of those that the node's keys lack and do not get.
+// WaiveHoles makes lost blocks of those that the node's keys lack and do not get. They do without the skipped ones that are lost.
 func (ks *Keys) WaiveHoles() {
 	for _, p := range ks.keys {
+		if lost := ks.Lost(p.Key); lost != nil && lost.Skipped {
+			p.forgone = lost.Seq
+		}
 		if h := &p.place.hole; h.inQuestion() {
 			h.waived = true
 			ks.node.ReviewWithin(0)
@@ -213,9 +216,9 @@ func (ks *Keys) Lost(producer ident.Key) *LostError {
 func (ks *Keys) lost(p *publisher, l *logs.Log) *LostError {
 	ks.watchHole(p, l)
 	if p.place.hole.state != lost {
-		return nil
+		return ks.lostPredecessor(p, l)
 	}
-	return &LostError{p.Key, p.place.hole.seq}
+	return &LostError{Producer: p.Key, Seq: p.place.hole.seq}
 }
 
 // withheld returns the block that a key has lacked for ServiceWindow or more without a verdict, or nil.

@@ -4,12 +4,53 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/chain/replica"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// A request for receipts leaves out the versions that the node lacks, since they may be lost everywhere. Its receipts
-// count only once the peers have been asked for those in vain. The search follows the receipts, so that a node that is cut off cannot end it.
+// A request for receipts leaves out the versions that the node lacks, since they may be lost everywhere. The peers are
+// asked for those after the receipts, so that a node that is cut off cannot end the search. One that nobody has is a lost block.
+
+// unfound is a lost predecessor that leaves no hole in the node's history: its number has another version, or was skipped.
+type unfound struct {
+	seq   uint64        // zero if there is none
+	child *block.Header // the held block that names it, or nil if it was skipped
+}
+
+// lostPredecessor returns the error for a key's unfound block, or nil once that has come, been replaced or expired.
+func (ks *Keys) lostPredecessor(p *publisher, l *logs.Log) *LostError {
+	u := p.unfound
+	if u.child != nil && ks.misses(p, l, u.child) || u.child == nil && ks.missesSkipped(p, u.seq) {
+		return &LostError{Producer: p.Key, Seq: u.seq, Skipped: u.child == nil}
+	}
+	return nil
+}
+
+// misses reports whether the node lacks a block's predecessor, and no later block can be confirmed without that.
+func (ks *Keys) misses(p *publisher, l *logs.Log, h *block.Header) bool {
+	return h.Seq > max(l.Base, ks.strandedBelow(p)) && ks.logs.NeedsPredecessor(h) && !ks.logs.HoldsDownTo(h, h.Seq-1)
+}
+
+// missesSkipped is misses for a number before the node's history. It has expired if any peer has pruned it.
+func (ks *Keys) missesSkipped(p *publisher, seq uint64) bool {
+	return seq > p.forgone && seq < ks.node.Store.Base(p.Key) && seq >= ks.firstUnconfirmed(p) &&
+		seq >= p.prunedBases.reachedBy(1, ks.heads.Respondents())
+}
+
+// noteLacking takes a receipt whose sender has found no copy of a skipped predecessor. As many as would have confirmed the block make that one lost.
+func (ks *Keys) noteLacking(p *publisher, b *pending, from *peer.Peer, m *wire.Receipt) {
+	b.lacking.add(from, m)
+	answers := ks.counted(&b.lacking)
+	if b.overdue(ks.node.Now()) {
+		answers += ks.replicas(b) // no more are to be expected
+	}
+	if answers >= ks.node.Network.Confirmations {
+		p.unfound = unfound{seq: m.Lost}
+	}
+}
 
 func (b *pending) noteOrphans(orphans []*block.Header) {
 	for _, h := range orphans {
@@ -30,10 +71,20 @@ func (ks *Keys) awaitsMissing(p *publisher, b *pending) bool {
 		ks.askAfresh(p, b)
 		return true
 	}
-	if b.seeking = ks.wants.SeekPredecessors(l, b.orphans, l.Base, &p.sought); b.seeking {
-		ks.node.ReviewWithin(local.ReviewEvery)
+	missed := false
+	for _, h := range b.orphans {
+		switch {
+		case h.Seq <= l.Base:
+		case ks.wants.SeekPredecessor(l, h):
+			b.seeking = true
+			ks.node.ReviewWithin(local.ReviewEvery)
+		case h.Seq <= b.receipts.base && ks.misses(p, l, h):
+			if missed = true; !ks.wants.PutsOff(l, h.Seq-1, h.Prev) {
+				p.unfound = unfound{h.Seq - 1, h}
+			}
+		}
 	}
-	return b.seeking
+	return b.seeking || missed
 }
 
 // foundMissing reports whether the node now holds a version that a block's requests have left out.

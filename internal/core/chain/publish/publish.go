@@ -109,7 +109,8 @@ type publisher struct {
 	topAtStart   uint64         // the highest number in the store when this run began
 	topAtPublish uint64         // the highest number when this run last saved a block of its own, which a replacement lies below
 	savers       []*peer.Peer   // the latest few that have sent their own receipts
-	sought       intake.SoughtInVain
+	unfound      unfound
+	forgone      uint64       // the operator does without the skipped blocks up to this number
 	searched     []*peer.Peer // those that have had their turn at a repeated request
 	objections   objections
 	peerBases    peerBases

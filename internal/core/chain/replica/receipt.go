@@ -131,6 +131,10 @@ func (rc *Receipts) vouch(a request) bool {
 	if !rc.holdsBranch(l, h, a.confirm) {
 		return false
 	}
+	lost, seeking := rc.seekUnnamed(l, h, a.confirm)
+	if seeking {
+		return false
+	}
 	// Reading an old block costs the disk, so the asker pays for it.
 	if age, _ := rc.node.Store.Age(h, rc.node.Now()); age > local.LateAfter && !rc.node.Charge(a.from, local.RequestCost*4) {
 		rc.node.Env.Count("drop_chain_answer_budget")
@@ -138,7 +142,7 @@ func (rc *Receipts) vouch(a request) bool {
 	}
 	base := max(l.Base, rc.logs.Linked(l, h))
 	rc.node.Bulk.Read(h, a.confirm.Block, func(body []byte) {
-		rc.node.Answer(a.from, &wire.Receipt{Block: a.confirm.Block, Replica: rc.node.Self, Sample: SampleOf(body, a.confirm.Salt), Base: base})
+		rc.node.Answer(a.from, &wire.Receipt{Block: a.confirm.Block, Replica: rc.node.Self, Sample: SampleOf(body, a.confirm.Salt), Base: base, Lost: lost})
 	})
 	return true
 }
@@ -164,12 +168,12 @@ func (rc *Receipts) holdsBranch(l *logs.Log, h *block.Header, m *wire.Confirm) b
 			return false
 		}
 	}
-	return !rc.seeksUnnamed(l, h, m)
+	return true
 }
 
-// seeksUnnamed reports whether a missing predecessor may yet come that lies below all that a request names. A producer
-// whose history begins above it can neither ask for it nor seek it.
-func (rc *Receipts) seeksUnnamed(l *logs.Log, h *block.Header, m *wire.Confirm) bool {
+// seekUnnamed seeks the missing predecessors that lie below all that a request names: a producer whose history begins above
+// them cannot. It returns the highest that no peer has and nothing replaces, or zero, and whether any may yet come.
+func (rc *Receipts) seekUnnamed(l *logs.Log, h *block.Header, m *wire.Confirm) (lost uint64, seeking bool) {
 	from, named := rc.neededFrom(l, h.Seq, m), m.Linked
 	for _, s := range m.Earlier {
 		if s.First < named {
@@ -180,7 +184,7 @@ func (rc *Receipts) seeksUnnamed(l *logs.Log, h *block.Header, m *wire.Confirm) 
 		named = min(named, v.Seq)
 	}
 	if h == nil || named <= from {
-		return false
+		return 0, false
 	}
 	orphans := rc.logs.BranchOf(l, h).Orphans
 	if from < l.Base {
@@ -188,8 +192,16 @@ func (rc *Receipts) seeksUnnamed(l *logs.Log, h *block.Header, m *wire.Confirm) 
 			orphans = append(orphans, root)
 		}
 	}
-	orphans = slices.DeleteFunc(orphans, func(h *block.Header) bool { return h.Seq > named })
-	return rc.wants.SeekPredecessors(l, orphans, from, &rc.requests.Of(l).sought)
+	for _, child := range orphans {
+		switch {
+		case child.Seq > named || child.Seq <= from:
+		case rc.wants.SeekPredecessor(l, child):
+			seeking = true
+		case rc.logs.NeedsPredecessor(child):
+			lost = max(lost, child.Seq-1)
+		}
+	}
+	return lost, seeking
 }
 
 // neededFrom returns the lowest number that a request needs here, going by the run of held blocks around seq.

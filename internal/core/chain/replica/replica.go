@@ -5,7 +5,7 @@
 //   - A receipt leaves only when the block, and its predecessors from the base that it names, are on disk.
 //     So are those that the producer names below a replaced one, and the unconfirmed ones below the base, unless they have expired.
 //   - A replaced predecessor is left out only if this node, or the relay that asks, has found that it cannot take it.
-//   - A version below all that the producer names is left out only once this node has sought it in vain.
+//   - A version below all that the producer names is left out only once this node has sought it in vain, and the receipt says so.
 //   - A relay passes each contact's receipt back once for each request.
 package replica
 
@@ -36,6 +36,5 @@ func (rc *Receipts) Connect(logs *logs.Set, wants *intake.Wants, bases logs.Base
 
 // requests is those about one producer, oldest first.
 type requests struct {
-	all    []request
-	sought intake.SoughtInVain
+	all []request
 }

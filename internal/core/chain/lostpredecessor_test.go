@@ -1,0 +1,73 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+)
+
+// wantLostBelow waits until a node calls a block of node 0's key lost, and checks that a later one is not confirmed.
+func (n *node) wantLostBelow(later *chain.Progress, seq uint64) {
+	w := n.world
+	w.t.Helper()
+	key := w.nodes[0].key
+	w.until(30*time.Second, "the publish is decided", func() bool { return later.Confirmed || n.Lost(key) != nil })
+	if w.run(15 * time.Second); later.Confirmed {
+		w.t.Fatalf("block %d is confirmed with no copy of block %d", later.Header.Seq, seq)
+	}
+	if lost := n.Lost(key); lost == nil || lost.Seq != seq {
+		w.t.Fatalf("want block %d lost, got %v", seq, lost)
+	}
+}
+
+func TestNoBlockIsConfirmedAboveLostOnesThatAllHaveSkipped(t *testing.T) {
+	t.Parallel()
+	for name, returns := range map[string]bool{"their holder returns": true, "the operator does without": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 6, 1)
+			holder, standby := w.nodes[0], w.nodes[1]
+			standby.signers = []signer.Signer{signer.Of(holder.private)}
+			for _, n := range w.nodes[1:] {
+				n.kill()
+			}
+			first, last := holder.answer(w.body(100), 1).Header, holder.answer(w.body(100), 2).Header
+			holder.alter = mute
+			for _, n := range w.nodes[1:] {
+				n.restartAt(memfs.New(), idOf(last))
+			}
+			w.ready(w.nodes...)
+			holder.kill()
+			next := standby.submit(chain.Request{Producer: holder.key, Seq: 3, Body: w.body(100)})
+			standby.wantLostBelow(next, 2)
+			if returns {
+				holder.alter = nil
+				holder.restart(nil)
+				w.until(20*time.Second, "block 3 is confirmed", func() bool { return next.Confirmed })
+				w.wantCopiesWhenConfirmed(next, first)
+			} else {
+				standby.turn(standby.ForceReady)
+				w.confirm(next)
+			}
+			w.confirm(standby.submit(chain.Request{Producer: holder.key, Body: w.body(100)}))
+		})
+	}
+}
+
+func TestNoBlockIsConfirmedAboveALostVersion(t *testing.T) {
+	t.Parallel()
+	for name, begin := range openOrBehindASentry {
+		t.Run(name, func(t *testing.T) {
+			w := begin(t)
+			var body []byte
+			_, lost, last := loseBesideSiblings(w, func(_ *block.Header, kept []byte) { body = kept })
+			w.isolate()
+			w.nodes[0].wantLostBelow(last, lost.Seq)
+			w.nodes[0].answer(body, lost.Seq)
+			w.wantCopiesWhenConfirmed(last, lost)
+		})
+	}
+}

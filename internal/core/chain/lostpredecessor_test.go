@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -70,4 +71,23 @@ func TestNoBlockIsConfirmedAboveALostVersion(t *testing.T) {
 			w.wantCopiesWhenConfirmed(last, lost)
 		})
 	}
+}
+
+func TestSilenceMakesNoPredecessorLost(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 1)
+	n := w.nodes[0]
+	_, lost, last := loseBesideSiblings(w, func(*block.Header, []byte) {})
+	n.alter = func(m wire.Message) wire.Message {
+		if list, ok := m.(*wire.List); ok && list.Hash == lost.Hash {
+			return nil
+		}
+		return m
+	}
+	w.isolate()
+	if w.run(time.Minute); last.Confirmed || n.Lost(n.key) != nil {
+		t.Fatalf("no peer was asked, and the publish is at %+v with the loss %v", last, n.Lost(n.key))
+	}
+	n.alter = nil
+	n.wantLostBelow(last, lost.Seq)
 }

@@ -53,16 +53,17 @@ const maxSoughtInVain = 4096
 
 // SeekPredecessor has the peers asked for the version that a block names. It reports whether one serves it, or some have yet
 // to answer for the first time. It waits for no application, neither here nor on a sentry: that may defer the version for good.
-// A version that the block cannot do without is sought again, since its holder may return.
+// A version that the block cannot do without is pending until half of the peers have denied it. It is sought even then,
+// since its holder may return.
 func (ws *Wants) SeekPredecessor(l *logs.Log, h *block.Header) (pending bool) {
 	b, p := ws.backlogs.Of(l), store.Position{Producer: l.Key, Seq: h.Seq - 1, Hash: h.Prev}
-	before := slices.Contains(b.soughtInVain, h.Ref())
-	if before && !ws.logs.NeedsPredecessor(h) {
+	before, needed := slices.Contains(b.soughtInVain, h.Ref()), ws.logs.NeedsPredecessor(h)
+	if before && !needed {
 		return false
 	}
 	versions, _ := ws.Between(l, p.Seq, p.Seq)
 	pending = slices.ContainsFunc(versions, func(w *Want) bool { return h.Follows(w.Header) && w.Owed() && !ws.putOff(w) }) ||
-		ws.versions.Seek(p) && !ws.versions.onlyDeferred(p) && !before
+		(ws.versions.Seek(p) && !ws.versions.onlyDeferred(p) || needed && ws.versions.unheard(p)) && !before
 	if !pending && !before {
 		b.soughtInVain = env.AppendLatest(b.soughtInVain, maxSoughtInVain, h.Ref())
 	}

@@ -44,6 +44,7 @@ type versionSearch struct {
 	nonce   uint32
 	unasked []*peer.Peer
 	open    int // how many questions are unanswered
+	margin  int // how many more peers have answered than have stayed silent
 	// deferring has the sentries, among those still asked, whose applications put the version off.
 	deferring []*peer.Peer
 	lastRead  env.Time
@@ -84,6 +85,11 @@ func (vs *VersionSearches) Seek(p store.Position) (pending bool) {
 // onlyDeferred reports whether a search waits for nothing but the applications of sentries.
 func (vs *VersionSearches) onlyDeferred(p store.Position) bool {
 	return slices.ContainsFunc(vs.all, func(s *versionSearch) bool { return s.Position == p && s.open+len(s.unasked) == len(s.deferring) })
+}
+
+// unheard reports whether most peers have left a search unanswered, so that its end shows no loss.
+func (vs *VersionSearches) unheard(p store.Position) bool {
+	return slices.ContainsFunc(vs.all, func(s *versionSearch) bool { return s.Position == p && s.margin < 0 })
 }
 
 // makeRoom reports whether another search may begin. If need be it forgets the oldest that has ended.
@@ -130,10 +136,12 @@ func (vs *VersionSearches) ask(s *versionSearch, to *peer.Peer) bool {
 			}
 			if s.open--; sentrySeeks {
 				s.unasked = append(s.unasked, to)
+			} else {
+				s.margin++
 			}
 			return ask.Complete
 		},
-		Unanswered: func() { s.open, s.deferring = s.open-1, slices.DeleteFunc(s.deferring, isAsked) },
+		Unanswered: func() { s.open, s.margin, s.deferring = s.open-1, s.margin-1, slices.DeleteFunc(s.deferring, isAsked) },
 	})
 	return true
 }

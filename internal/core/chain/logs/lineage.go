@@ -103,9 +103,10 @@ func (ls *Set) Replaced(h *block.Header) bool {
 	return last != nil && !last.SameBlock(h)
 }
 
-// NeedsPredecessor reports whether a held block's missing predecessor counts: it is not replaced, and may be inside the window.
+// NeedsPredecessor reports whether a held block's missing predecessor counts: it may be inside the window, is not replaced,
+// and its bytes are not held under its number. Bytes that are published again can have another lineage.
 func (ls *Set) NeedsPredecessor(h *block.Header) bool {
-	return ls.node.Store.Replacement(h.Producer, h.Seq-1) == nil && !ls.PastWindow(h)
+	return ls.node.Store.Replacement(h.Producer, h.Seq-1) == nil && ls.node.Store.Find(h.Producer, h.Seq-1, h.Prev) == nil && !ls.PastWindow(h)
 }
 
 // Branch is what a replica must hold of a block and its predecessors: all that this node can trace.

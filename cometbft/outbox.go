@@ -2,6 +2,7 @@ package cometbft
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -105,18 +106,27 @@ func (n *Node) publish(rs *cstypes.RoundState) error {
 	}
 	draft := larkcast.Draft{Producer: n.key, Label: turn{rs.Height, rs.Round}.String(), Body: body, NoCopy: true, Patience: stallTime}
 	draft.Known = n.pool.spans(body, len(body)-int(rs.ProposalBlockParts.ByteSize()), rs.ProposalBlock.Txs)
-	_, err = n.lark.SubmitDraft(n.ctx, draft)
-	// Larkcast's numbers mean nothing to consensus, and readers take siblings. So a number in the way is simply signed again.
+	return submitProposal(n.ctx, n.lark, draft)
+}
+
+// submitProposal takes any number for a draft. Larkcast's numbers mean nothing to consensus, readers take siblings, and a
+// proposal that comes twice does no harm. So a number in the way is signed again, or done without.
+func submitProposal(ctx context.Context, node *larkcast.Node, draft larkcast.Draft) error {
+	_, err := node.SubmitDraft(ctx, draft)
+	if doubt, ok := errors.AsType[*larkcast.AmbiguousError](err); ok && doubt.Earlier == 0 {
+		draft.Seq = doubt.Next
+		_, err = node.SubmitDraft(ctx, draft)
+	}
+	if lost, ok := errors.AsType[*larkcast.LostError](err); ok && lost.Skipped && node.ForceReady(ctx) == nil {
+		_, err = node.SubmitDraft(ctx, draft)
+	}
 	if lost, ok := errors.AsType[*larkcast.LostError](err); ok {
 		draft.Seq, draft.Replace = lost.Seq, true
 	} else if signed, ok := errors.AsType[*larkcast.SignedError](err); ok {
 		draft.Seq, draft.Replace = signed.Seq, true
 	}
-	if doubt, ok := errors.AsType[*larkcast.AmbiguousError](err); ok && doubt.Earlier == 0 {
-		draft.Seq = doubt.Next // a proposal that comes twice does no harm
-	}
-	if draft.Seq != larkcast.NextSeq {
-		_, err = n.lark.SubmitDraft(n.ctx, draft)
+	if draft.Replace {
+		_, err = node.SubmitDraft(ctx, draft)
 	}
 	if errors.Is(err, larkcast.ErrAmbiguous) { // it was published before a restart
 		return nil

@@ -25,3 +25,14 @@ func TestTwoValidatorsOfFourGoOnToTheNextRound(t *testing.T) {
 		v.votes[nothing][keys[1]] = larkcast.Vote{}
 	}
 }
+
+func TestAValidatorProposesAboveACheckpoint(t *testing.T) {
+	t.Parallel()
+	m := nodetest.Rebuilt(t)
+	v := &Validator{node: m.Node, key: m.Key(), state: state{Ledger: &Ledger{Genesis: []larkcast.Key{m.Key()}}}}
+	v.Fill = func(*Block) {}
+	proposed := v.propose(nodetest.Context(t))
+	if _, err := m.Fetch(larkcast.BlockID{Producer: m.Key(), Seq: 3}); !proposed || err != nil {
+		t.Errorf("proposed: %v, and its block: %v", proposed, err)
+	}
+}

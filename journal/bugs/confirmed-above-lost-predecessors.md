@@ -26,6 +26,12 @@ Four pinned the old excuse: `TestAPredecessorBelowTheProducersBaseThatIsLostStop
 
 Withholding the receipt would leave the publish pending with no cause named. Having the producer fetch all below its checkpoint would undo the checkpoint for every standby. Neither was built. Below a checkpoint the fix needs the producer and the replicas upgraded.
 
+The first version had three faults:
+
+- It called a block lost whose bytes were held under its number, with another lineage (schedule 77200082). Such bytes now count as the block. What the lost header descended from cannot be named, and is not waited for.
+- It took silence for denial. Half of the peers must now answer (`TestSilenceMakesNoPredecessorLost`).
+- It put one more byte in every receipt. That moved schedule 17790fb, in which a node that lacked four blocks over 15 s old was then unready for 0.3 s, before the checker counts them as held by most peers. The byte is gone, and that difference between `longMissed` and the checker is not.
+
 ## Cost
 
 One optional field in Receipt, sent only after such a search. After a real loss the key stops until the block is replaced, or below a checkpoint until `force-ready` or the end of the window.

@@ -16,7 +16,7 @@ Requests with neither number nor ID are refused too, while the node has skipped 
 
 ## Test
 
-`TestABarePublishIsRefusedAboveSkippedBlocksButNotAboveExpiredOnes`.
+`TestABarePublishIsRefusedAboveSkippedBlocksButNotAboveExpiredOnes`, and for the two clients `TestAProposalIsPublishedAboveACheckpoint` and `TestAValidatorProposesAboveACheckpoint`.
 
 ## Other options, and what is left
 

@@ -66,6 +66,20 @@ func TestStatusShowsCatchUpWithTheTimeLeft(t *testing.T) {
 	}
 }
 
+func TestStatusShowsWhatTheAlertsRestOn(t *testing.T) {
+	var out strings.Builder
+	status := larkcast.Status{Disk: larkcast.DiskStatus{Bytes: 1e6, Limit: 2e6, DamagedBlocks: 3, FailedSaves: 4}}
+	status.Traffic.LiveBoundBytes = 5e6
+	if err := printStatus(&out, &status); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"1.0 MB of 2.0 MB", "3 blocks found damaged", "4 saves failed", "5.0 MB"} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("no %q in\n%s", want, &out)
+		}
+	}
+}
+
 func FuzzParseConfig(f *testing.F) {
 	example, err := os.ReadFile("../../deploy/larkcast.toml")
 	if _, parseErr := parseConfig(example, "/etc"); err != nil || parseErr != nil {

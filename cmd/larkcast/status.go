@@ -102,6 +102,7 @@ func printStatus(to io.Writer, s *larkcast.Status) error {
 	}
 	line("link", "%.1f Mbit/s up, %.1f down", t.UpMbit, t.DownMbit)
 	line("sent", "%s", tally(t.SentBytes, humanize.Bytes))
+	line("bound", "%s of live uploads were allowed so far", humanize.Bytes(t.LiveBoundBytes))
 	line("received", "%s", humanize.Bytes(t.ReceivedBytes))
 	line("votes", "%d delivered, %d cast, %.0f a second", s.Votes.Delivered, s.Votes.Cast, s.Votes.PerSecond)
 	for _, topic := range s.Topics {
@@ -110,10 +111,24 @@ func printStatus(to io.Writer, s *larkcast.Status) error {
 	if pool := s.Pool; pool.Limit > 0 {
 		line("pool", "%d transactions, %s of %s, %d dropped", pool.Transactions, humanize.IBytes(uint64(pool.Bytes)), humanize.IBytes(uint64(pool.Limit)), pool.Dropped)
 	}
-	line("disk", "%d blocks, %s", s.Disk.Blocks, humanize.Bytes(uint64(s.Disk.Bytes)))
+	line("disk", "%s", diskUse(s.Disk))
 	line("cpu", "waits up to %.0f ms for a processor", 1000*s.LagSeconds)
 	line("drops", "%s", tally(s.Drops, decimal))
 	return w.Flush()
+}
+
+func diskUse(d larkcast.DiskStatus) string {
+	text := fmt.Sprintf("%d blocks, %s", d.Blocks, humanize.Bytes(uint64(d.Bytes)))
+	if d.Limit > 0 {
+		text += " of " + humanize.Bytes(uint64(d.Limit))
+	}
+	if d.DamagedBlocks > 0 {
+		text += fmt.Sprintf("; %d blocks found damaged since the start", d.DamagedBlocks)
+	}
+	if d.FailedSaves > 0 {
+		text += fmt.Sprintf("; %d saves failed since the start", d.FailedSaves)
+	}
+	return text
 }
 
 // percentile95 names the bucket that holds the 95th percentile.

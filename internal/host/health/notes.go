@@ -99,6 +99,7 @@ func diagnose(s, earlier *Report, why chain.Reason) (notes []Note) {
 		note(alone, "alone", "No other node is in touch, so new blocks stay on this disk until one is.")
 	}
 	note(s.Store.Err != nil, "cannot_save", "Blocks cannot be saved: %s.", s.Store.Err)
+	note(s.Store.Err == nil && why == chain.CannotSave, "cannot_save", "Blocks cannot be saved: the disk does not finish its writes. Check the disk.")
 
 	blocks := s.BlockLatency.Count - earlier.BlockLatency.Count
 	late := s.BlockLatency.over(lateBlock) - earlier.BlockLatency.over(lateBlock)

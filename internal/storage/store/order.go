@@ -22,6 +22,21 @@ const clockSlack = time.Second
 type run struct {
 	Clock time.Duration `json:"clock_ns"` // the store's, at Open
 	Wall  time.Time     `json:"wall"`
+	// Window is the run's, and Reach is Store.Reach at Open. Earlier releases left both out.
+	Window time.Duration `json:"window_ns,omitempty"`
+	Reach  time.Duration `json:"reach_ns,omitempty"`
+}
+
+// Reach returns the age up to which this store has not let blocks go. That is the window, unless the window has lately
+// been made longer: what had left the shorter one stays expired.
+func (s *Store) Reach(now env.Time) time.Duration {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.opts.Wall.IsZero() {
+		return s.opts.Window
+	}
+	r := s.index.runs[len(s.index.runs)-1]
+	return min(r.Window, r.Reach+max(0, s.epoch+now-r.Clock))
 }
 
 // beginRun also forgets the runs that saved no held block. That changes no block's downtime: the time
@@ -42,7 +57,13 @@ func (x *index) beginRun(wall time.Time) {
 			kept = append(kept, r)
 		}
 	}
-	x.runs = env.AppendLatest(kept, maxRuns, run{x.clock, wall.UTC()})
+	reach := x.window
+	if len(x.runs) > 0 && x.runs[len(x.runs)-1].Window > 0 {
+		last := x.runs[len(x.runs)-1]
+		down := max(0, min(wall.Sub(last.Wall), blocklog.MaxAge)-(x.clock-last.Clock))
+		reach = min(reach, min(last.Window, last.Reach+x.clock-last.Clock)+down)
+	}
+	x.runs = env.AppendLatest(kept, maxRuns, run{x.clock, wall.UTC(), x.window, reach})
 	x.runUnwritten = true
 }
 

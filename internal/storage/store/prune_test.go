@@ -257,7 +257,7 @@ func TestAFullStoreDropsEarlyOnlyWhatPeersAndTheWallClockBothCallOld(t *testing.
 		}
 		s, err = store.Open(disk, opts)
 		st.Must(t, err)
-		s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {First: c.pruned + 1}})
+		s.SetPeersRanges(map[ident.Key]store.PeersRange{st.Alice: {First: c.pruned + 1}})
 		st.Must(t, s.Prune(time.Second))
 		wantRanges(t, s, st.Alice, c.want)
 	}

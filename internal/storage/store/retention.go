@@ -26,22 +26,25 @@ type retention struct {
 	network       position.Network
 	window, grace time.Duration
 
-	atPeers    map[ident.Key]Range
+	atPeers    map[ident.Key]PeersRange
 	astray     []string     // the consumers that were, at the last Prune
 	unverified []Unverified // likewise
 }
 
 // outdated returns the number up to which a producer's blocks may make room, though the store's clock, which stands
 // while the node is down, has not let them expire. Peers and the wall clock can each be wrong, so both must agree.
+// Peers that keep a block past the window may be archives, so it then goes once its grace is over.
 func (r *retention) outdated(h *history) (through uint64) {
-	pruned := max(r.atPeers[h.beforeBase.Producer].First, 1) - 1
-	if pruned == 0 || !r.space.short() && !h.greedy {
+	peers := r.atPeers[h.beforeBase.Producer]
+	start := max(peers.First, peers.Start)
+	if start <= 1 || !r.space.short() && !h.greedy {
 		return 0
 	}
 	total := r.index.downtime(env.Never)
-	for _, e := range h.entries[:h.search(pruned+1)] {
+	for _, e := range h.entries[:h.search(start)] {
 		held := r.index.clock - e.Saved + total - r.index.downtime(e.Saved)
-		if held < min(r.window, shortHold) || held+e.Age+e.Downtime < r.window {
+		age := held + e.Age + e.Downtime
+		if held < min(r.window, shortHold) || age < r.window || e.Header.Seq >= peers.First && age < r.window+r.grace {
 			return min(through, e.Header.Seq-1)
 		}
 		through = e.Header.Seq

@@ -116,7 +116,7 @@ func TestAConsumerAheadOfAStoreThatItsUnreleasedBlocksFillMakesRoom(t *testing.T
 		st.Save(t, s, 0, chain[:8]...)
 		st.Must(t, s.Consumers.Ack("app", st.Taken("", chain...)))
 		if length == 40 {
-			s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: 40}})
+			s.SetPeersRanges(map[ident.Key]store.PeersRange{st.Alice: {Last: 40}})
 			s.Verify(chain[31].Header) // an anchor will do
 		}
 		st.Must(t, s.Prune(3*st.Retention))
@@ -129,7 +129,7 @@ func TestABarePositionAheadOfAFullStoreIsNamedAndAHeldOneMakesRoom(t *testing.T)
 	st.Must(t, s.Consumers.Create("app", nil))
 	st.Save(t, s, 0, chain[:8]...)
 	st.Must(t, s.Consumers.Ack("app", st.Marks(chain[14])))
-	s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: 15}})
+	s.SetPeersRanges(map[ident.Key]store.PeersRange{st.Alice: {Last: 15}})
 	st.Must(t, s.Prune(3*st.Retention))
 	wantHeld(t, s, chain[:8]...)
 	wantEqual(t, "the consumers astray", strings.Join(s.Stats().Astray, " "), "app")
@@ -154,7 +154,7 @@ func TestANodeFarBehindAResetNetworkKeepsItsBlocksFromAnOldPosition(t *testing.T
 			st.Must(t, s.Consumers.Create("app", old))
 			st.Save(t, s, c.published, chain...)
 			for _, s := range []*store.Store{c.open(t, disk.Clone()), s} {
-				s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: 200}})
+				s.SetPeersRanges(map[ident.Key]store.PeersRange{st.Alice: {Last: 200}})
 				st.Must(t, s.Prune(3*st.Retention))
 				wantHeld(t, s, chain...)
 			}
@@ -171,7 +171,7 @@ func TestAFullStoreRemembersWhenItsConsumerAcknowledged(t *testing.T) {
 	crashed := disk.Clone()
 	st.Must(t, s.Close())
 	for _, s := range []*store.Store{small(t, crashed), small(t, disk)} {
-		s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: 40}})
+		s.SetPeersRanges(map[ident.Key]store.PeersRange{st.Alice: {Last: 40}})
 		s.Verify(chain[39].Header)
 		st.Must(t, s.Prune(3*st.Retention))
 		wantEqual(t, "the count of blocks", s.Count(st.Alice), 0)
@@ -184,7 +184,7 @@ func TestAPositionFromBeforeANetworkWasResetReleasesNothing(t *testing.T) {
 	for i, item := range st.Chain(st.Alice, 110) {
 		now := time.Duration(i) * st.Retention
 		st.Save(t, s, now, item)
-		s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: item.Header.Seq + 30}})
+		s.SetPeersRanges(map[ident.Key]store.PeersRange{st.Alice: {Last: item.Header.Seq + 30}})
 		st.Must(t, s.Prune(now))
 		wantEqual(t, "the count of blocks", s.Count(st.Alice), item.Header.Seq)
 	}
@@ -337,7 +337,7 @@ func TestBarePositionsReleaseAConflictOnceEachVersionIsAcknowledged(t *testing.T
 			st.Must(t, s.Consumers.Create("app", nil))
 			st.Save(t, s, 0, chain[:10]...)
 			st.Save(t, s, time.Second, rival)
-			s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: 21}})
+			s.SetPeersRanges(map[ident.Key]store.PeersRange{st.Alice: {Last: 21}})
 			for _, at := range []store.Position{last, st.After(chain[0]), st.After(rival)} {
 				wantHeld(t, s, rival)
 				m := s.Consumers.Acknowledged("app", st.Alice).Proven(at, s.History(st.Alice), s.Network())

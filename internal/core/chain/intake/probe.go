@@ -61,7 +61,7 @@ func (sv *Saver) ProbeDisk() {
 	}
 	var err error
 	sv.writing = true
-	sv.node.Env.Start(env.Job{
+	sv.node.StartOnDisk(env.Job{
 		Work: env.Write, Units: int(like.Size),
 		Run: func() { err = sv.node.Store.Probe(like) },
 		Done: func() {

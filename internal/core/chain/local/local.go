@@ -45,6 +45,7 @@ type Node struct {
 
 	reviewer    *env.Timer
 	budgets     budgets
+	onDisk      []*diskJob
 	awake       env.Time
 	slept       time.Duration
 	privateLeft env.Time // when a private peer whose session has ended was last heard

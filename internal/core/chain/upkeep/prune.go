@@ -23,22 +23,23 @@ func (kp *Keeper) pruning() func() error {
 }
 
 // peersRanges returns, for each producer, how far most peers have come, and once the node is informed, where they begin.
-func (kp *Keeper) peersRanges(respondents heads.Respondents) map[ident.Key]store.Range {
-	ranges, informed := map[ident.Key]store.Range{}, kp.readiness.Informed()
+func (kp *Keeper) peersRanges(respondents heads.Respondents) map[ident.Key]store.PeersRange {
+	ranges, informed := map[ident.Key]store.PeersRange{}, kp.readiness.Informed()
 	for _, l := range kp.heads.Claimed() {
-		var held store.Range
+		var held store.PeersRange
 		if most := kp.heads.Median(l, respondents); most != nil {
 			held.Last = most.Through
 		}
-		var pruned []uint64
+		var bases, starts []uint64
 		for _, cl := range kp.heads.Claims(l) {
 			if respondents.Has(cl.Row) && cl.Base > 0 {
-				pruned = append(pruned, cl.Base-1)
+				bases, starts = append(bases, cl.Base), append(starts, cl.Start)
 			}
 		}
-		if most := respondents.Count/2 + 1; informed && len(pruned) >= most {
-			slices.Sort(pruned)
-			held.First = pruned[len(pruned)-most] + 1
+		if most := respondents.Count/2 + 1; informed && len(bases) >= most {
+			slices.Sort(bases)
+			slices.Sort(starts)
+			held.First, held.Start = bases[len(bases)-most], starts[len(starts)-most]
 		}
 		ranges[l.Key] = held
 	}

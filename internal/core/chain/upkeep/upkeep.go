@@ -90,7 +90,7 @@ func (kp *Keeper) Run() {
 	}
 	var err error
 	kp.running = true
-	kp.node.Env.Start(env.Job{
+	kp.node.StartOnDisk(env.Job{
 		Work: env.Write,
 		Run:  func() { err = change() },
 		Done: func() {

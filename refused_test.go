@@ -5,12 +5,10 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
 func TestABlockThatTheDiskRefusesUsesNoneOfItsKeysRate(t *testing.T) {
-	knownbug.Expect(t, "over the network's rate limit")
 	t.Parallel()
 	net, ctx := nodetest.New(t, 1), nodetest.Context(t)
 	net.Network.Limits.BlockBytesPerSecond = 10_000

@@ -18,6 +18,8 @@ Saves, numberings, probes and upkeep start through `StartOnDisk`. Once one has t
 
 `TestANodeIsUnreadyWhileItsDiskHangs`.
 
+Two tests of a narrow majority kept nodes behind with writes of a minute, and one demanded that such a node get ready. They now use slow uplinks, with the same limits. Both still fail without `narrowlyClear`, and one without its time limit.
+
 ## Cost
 
 A disk that needs over 10 s for one batch makes its node unready until that ends.

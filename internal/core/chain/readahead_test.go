@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -141,6 +142,29 @@ func TestAStreamWithBodiesReadsAnArchiveOnATightDiskWithoutPauses(t *testing.T) 
 	w.until(2*time.Minute, "the stream has the last block", func() bool {
 		e, _, err := f.NextBody()
 		return err == nil && e.Kind == stream.Block && e.Seq == 12
+	})
+}
+
+func TestAClientThatReadsEachBodyItselfGetsAnArchiveOnATightDiskWithoutPauses(t *testing.T) {
+	t.Parallel()
+	w, n, _ := deepArchive(t, 1, 12)
+	n.disk.SetCapacity(8 << 20)
+	f := stream.Follow(n.Store, nil)
+	w.until(2*time.Minute, "the stream has the last block", func() (done bool) {
+		for _, e := range events(f) {
+			if e.Kind != stream.Block {
+				continue
+			}
+			body, err := n.Store.NewReader(e.Header)
+			if w.run(3 * time.Second); err == nil { // in which the block must stay
+				_, err = io.Copy(io.Discard, body)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			done = done || e.Seq == 12
+		}
+		return done
 	})
 }
 

@@ -263,17 +263,21 @@ func TestANodeIsBehindInTimeWhenABareMajorityHoldsABlock(t *testing.T) {
 	}
 }
 
+// holdHalf gives a block to the first five nodes, whose uplinks need minutes to serve it to the others.
+func (w *world) holdHalf() {
+	body := w.body(8 << 20)
+	h := w.sign(0, 1, ident.Hash{}, body)
+	for _, holder := range w.nodes[:5] {
+		holder.up = 100_000
+		holder.push(h, body)
+	}
+}
+
 func TestANodeStaysBehindForAWhileWhenTheMajorityNarrowsToAThird(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 10, 1)
-	for _, slow := range w.nodes[5:] {
-		slow.sync = time.Minute
-	}
-	n, body := w.nodes[9], w.body(100)
-	h := w.sign(0, 1, ident.Hash{}, body)
-	for _, each := range w.nodes {
-		each.push(h, body)
-	}
+	n := w.nodes[9]
+	w.holdHalf()
 	w.until(10*time.Second, "it is behind", func() bool { return n.Why() == chain.Behind })
 	w.nodes[3].kill()
 	w.nodes[4].kill()
@@ -288,15 +292,9 @@ func TestANodeStaysBehindForAWhileWhenTheMajorityNarrowsToAThird(t *testing.T) {
 func TestANarrowlyBehindNodeStaysSoWhenTheProducerIsListedAgain(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 10, 1)
-	for _, slow := range w.nodes[5:] {
-		slow.sync = time.Minute
-	}
-	n, body := w.nodes[9], w.body(100)
+	n := w.nodes[9]
 	n.turn(func() { n.SetNetwork(network.New("test", 3, []ident.Key{w.nodes[1].key}, nil)) })
-	h := w.sign(0, 1, ident.Hash{}, body)
-	for _, each := range w.nodes[:9] {
-		each.push(h, body)
-	}
+	w.holdHalf()
 	w.until(10*time.Second, "it is behind", func() bool { return n.Why() == chain.Behind })
 	w.run(7 * time.Second)
 	w.nodes[3].kill()

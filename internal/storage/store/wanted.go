@@ -316,11 +316,11 @@ func (x *index) ageWanted(h *history) {
 type deliveries struct {
 	streams   uint16 // that have handed it over, up to the type's limit
 	consumers uint16 // the most that had yet to acknowledge it then
-	bodiless  bool   // some stream left its client to read the body later
+	unread    uint16 // the streams that left their clients to read the body, less the whole reads since
 }
 
 // done reports whether every client that was told of the block has had its body, once the consumers have released it.
-func (d deliveries) done() bool { return d.streams > 0 && (!d.bodiless || d.streams <= d.consumers) }
+func (d deliveries) done() bool { return d.streams > 0 && (d.unread == 0 || d.streams <= d.consumers) }
 
 // Delivered notes that a stream has handed over a block, with its body or without.
 func (q *Leases) Delivered(header *block.Header, withBody bool) {
@@ -337,7 +337,22 @@ func (q *Leases) Delivered(header *block.Header, withBody bool) {
 	}
 	for _, e := range q.index.of(header.Producer).versions(header.Seq) {
 		if d := e.delivered; e.Header.SameBlock(header) {
-			e.delivered = deliveries{max(d.streams, d.streams+1), max(d.consumers, consumers), d.bodiless || !withBody}
+			e.delivered = deliveries{max(d.streams, d.streams+1), max(d.consumers, consumers), d.unread}
+			if !withBody {
+				e.delivered.unread = max(d.unread, d.unread+1)
+			}
 		}
+	}
+}
+
+// BodyRead notes that the application has read the whole of a block.
+func (q *Leases) BodyRead(header *block.Header) {
+	if !q.FetchedOnRequest(header.Producer, header.Seq) {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if e := q.index.of(header.Producer).find(header); e != nil && e.delivered.unread > 0 {
+		e.delivered.unread--
 	}
 }

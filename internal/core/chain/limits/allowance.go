@@ -52,6 +52,11 @@ func (a Allowance) After(now env.Time, size uint32, limits network.Limits, burst
 	return a, a.within(now, limits, burst)
 }
 
+// Before undoes After.
+func (a Allowance) Before(size uint32, limits network.Limits) Allowance {
+	return a.minus(Price(size, limits))
+}
+
 // Repriced returns the allowance under new limits. What a producer is ahead of a raised limit takes less time to pay off.
 func (a Allowance) Repriced(now env.Time, old, next network.Limits) Allowance {
 	if old == next {

@@ -21,6 +21,11 @@ func (a Allowance) AfterBytes(now env.Time, bytes int, limits network.Limits, bu
 	return a, a.within(now, limits, burst)
 }
 
+// BeforeBytes undoes AfterBytes.
+func (a Allowance) BeforeBytes(bytes int, limits network.Limits) Allowance {
+	return a.minus(priceOfHints(bytes, limits))
+}
+
 // QuoteHint returns a producer's usage after a hint, for Commit, and whether the node may relay it.
 func (lm *Limiter) QuoteHint(l *logs.Log, h *block.Header) (u Usage, ok bool) {
 	u = *lm.usages.Of(l)
@@ -31,5 +36,5 @@ func (lm *Limiter) QuoteHint(l *logs.Log, h *block.Header) (u Usage, ok bool) {
 // RefundHints gives back what was charged for hints that have turned out to be in a block.
 func (lm *Limiter) RefundHints(l *logs.Log, bytes int) {
 	u := lm.usages.Of(l)
-	u.pushed = u.pushed.minus(priceOfHints(bytes, lm.node.Network.Limits))
+	u.pushed = u.pushed.BeforeBytes(bytes, lm.node.Network.Limits)
 }

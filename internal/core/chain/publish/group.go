@@ -76,6 +76,9 @@ func (ks *Keys) originate(p *publisher, l *logs.Log, group []*draft, restored *s
 			ks.node.Env.Log.Error("cannot save this node's own block, so it is not published", "error", err)
 		}
 		for i, d := range group {
+			if rates := ks.node.Network.Limits; errs[i] != nil && restored == nil { // no peer will charge for it
+				p.rate, p.sent = p.rate.Before(d.header.Size, rates), p.sent.BeforeBytes(d.unhinted(d.header.Seq), rates)
+			}
 			if errs[i] != nil {
 				ks.finish(p, Progress{Err: errs[i]})
 			} else {

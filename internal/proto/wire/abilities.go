@@ -1,8 +1,11 @@
 package wire
 
 // Features has a bit for each change that a sender must know its peer to follow, and that is not a
-// message type of its own. None is defined yet. A bit is never used twice.
+// message type of its own. A bit is never used twice.
 type Features uint32
+
+// SaltedPrints says that the node salts the fingerprints in a Digest, a List and their answers with the nonce, if its peer does too.
+const SaltedPrints Features = 1 << 0
 
 // Abilities is what a node understands. Each side of a handshake sends its own. It grows as a message does.
 type Abilities struct {
@@ -16,7 +19,7 @@ const AbilitiesSize = types/8 + 4
 
 // Own returns this release's Abilities.
 func Own() Abilities {
-	var a Abilities
+	a := Abilities{Features: SaltedPrints}
 	for t, known := range blank {
 		if known != nil {
 			a.Types[t/8] |= 1 << (t % 8)

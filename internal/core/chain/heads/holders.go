@@ -127,7 +127,7 @@ func (tb *Table) UnclaimedThrough(l *logs.Log) uint64 {
 // Unproven reports whether a peer claims a higher header than the node has, or another version of the highest, and may still show it.
 func (tb *Table) Unproven(l *logs.Log) bool {
 	return slices.ContainsFunc(tb.Claims(l), func(cl *Claim) bool {
-		return cl.Row.HasSay() && cl.Open && (cl.target > l.Top || cl.Top == l.Top && cl.Tip != l.Tip)
+		return cl.Row.HasSay() && cl.Open && (cl.target > l.Top || l.OtherTip(&cl.Head))
 	})
 }
 

@@ -30,7 +30,7 @@ func (es *Endings) hearWitnesses(l *logs.Log) {
 	ceiling := closed.ceiling + es.node.BlocksIn(max(0, es.node.Now()-removed))
 	for _, cl := range es.heads.Claims(l) {
 		if cl.Witnesses(l) && closed.end < ceiling && cl.Through > max(closed.end, l.Through) {
-			closed.end, closed.endTip = min(cl.Through, ceiling), cl.Tip
+			closed.end, closed.endTip, closed.endSalt = min(cl.Through, ceiling), cl.Tip, cl.Salt
 		}
 	}
 }

@@ -11,14 +11,17 @@ func (l *Log) LacksLongHeld(h *wire.Head) bool {
 
 // otherVersions reports whether a head shows that its sender has other versions than the log.
 func (l *Log) otherVersions(h *wire.Head) bool {
-	return h.Forks != l.forkSum || h.Unlinked != l.Unlinked || h.Top == l.Top && h.Tip != l.Tip
+	return h.Forks != l.forkSum.With(h.Salt) || h.Unlinked != l.Unlinked.With(h.Salt) || l.OtherTip(h)
 }
+
+// OtherTip reports whether a head has the log's top in other versions.
+func (l *Log) OtherTip(h *wire.Head) bool { return h.Top == l.Top && h.Tip != l.tip.With(h.Salt) }
 
 // ShowsSibling is otherVersions for a sender that may be further back. It is compared at both numbers whose versions
 // its head names: its top, and the last before a hole. The top may be only a header that it has learnt from this node.
 func (ls *Set) ShowsSibling(l *Log, h *wire.Head) bool {
 	differsAt := func(seq uint64, print uint32) bool {
-		return l.Base <= seq && seq <= l.Through && print != ls.Fingerprint(l, seq)
+		return l.Base <= seq && seq <= l.Through && print != ls.Fingerprint(l, seq).With(h.Salt)
 	}
 	return l.otherVersions(h) || differsAt(h.Top, h.Tip) || h.Edge != 0 && differsAt(h.Through, h.Edge)
 }

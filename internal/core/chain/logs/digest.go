@@ -20,11 +20,11 @@ func Part(names ident.Subtree, i int) ident.Subtree {
 
 // sums is what some logs add to a digest. A closed producer of which no block is kept counts only in all:
 // a node that joined later may never have heard of it, and would differ from its peers for ever.
-type sums struct{ usual, all uint32 }
+type sums struct{ usual, all Print }
 
-func (s sums) plus(other sums) sums { return sums{s.usual ^ other.usual, s.all ^ other.all} }
+func (s sums) plus(other sums) sums { return sums{s.usual.plus(other.usual), s.all.plus(other.all)} }
 
-func (s sums) pick(all bool) uint32 {
+func (s sums) pick(all bool) Print {
 	if all {
 		return s.all
 	}
@@ -40,15 +40,23 @@ func (ls *Set) setSum(l *Log, sum sums) {
 }
 
 // SumsOf returns the sum of each part of a range.
-func (ls *Set) SumsOf(names ident.Subtree, all bool) (parts [wire.Parts]uint32) {
+func (ls *Set) SumsOf(names ident.Subtree, all bool, salt uint32) (parts [wire.Parts]uint32) {
+	for i, sum := range ls.partsOf(names) {
+		parts[i] = sum.pick(all).With(salt)
+	}
+	return parts
+}
+
+func (ls *Set) partsOf(names ident.Subtree) (parts [wire.Parts]sums) {
 	if names.Depth < cachedDepth {
 		for i := range parts {
-			parts[i] = ls.sums[Part(names, i)].pick(all)
+			parts[i] = ls.sums[Part(names, i)]
 		}
 		return parts
 	}
 	for _, l := range ls.Within(names) {
-		parts[uint64(l.Name)<<names.Depth>>(ident.MaxDepth-wire.PartBits)] ^= l.sum.pick(all)
+		i := uint64(l.Name) << names.Depth >> (ident.MaxDepth - wire.PartBits)
+		parts[i] = parts[i].plus(l.sum)
 	}
 	return parts
 }
@@ -60,7 +68,7 @@ func (ls *Set) Ahead(names ident.Subtree, m *wire.Heads) bool {
 			continue
 		}
 		for _, l := range ls.Within(Part(names, i)) {
-			if !l.Unlisted && l.sum.usual != 0 && !slices.ContainsFunc(m.Heads, l.coveredBy) {
+			if !l.Unlisted && l.sum.usual != (Print{}) && !slices.ContainsFunc(m.Heads, l.coveredBy) {
 				return true
 			}
 		}
@@ -72,7 +80,6 @@ func (ls *Set) Ahead(names ident.Subtree, m *wire.Heads) bool {
 func (l *Log) coveredBy(h wire.Head) bool {
 	asFar := h.Producer == l.Name && l.Through <= h.Through && l.Top <= h.Top
 	coversHoles := l.Beyond == 0 || h.Gapped || l.Top <= h.Through
-	sameTip := l.Top < h.Top || l.Tip == h.Tip
-	sameForks := l.forkSum == 0 || l.forkSum == h.Forks
-	return asFar && coversHoles && sameTip && sameForks
+	sameForks := l.forkSum == Print{} || l.forkSum.With(h.Salt) == h.Forks
+	return asFar && coversHoles && !l.OtherTip(&h) && sameForks
 }

@@ -18,7 +18,7 @@ const latestForks = 16
 // fork is a number of which two headers or more are held, or a late sibling.
 type fork struct {
 	seq   uint64
-	print uint32
+	print Print
 	// end is set unless the next number is a fork whose versions name all of this one's. A named
 	// version is always fetched, so nodes that agree on the ends of all branches agree on every fork.
 	end bool
@@ -32,13 +32,14 @@ func (fs forks) search(seq uint64) (int, bool) {
 }
 
 // sum is what a head says of the forks.
-func (fs forks) sum() (sum uint32) {
+func (fs forks) sum() Print {
+	var prints []Print
 	for i, f := range fs {
 		if f.end || i >= len(fs)-latestForks {
-			sum ^= f.print
+			prints = append(prints, f.print)
 		}
 	}
-	return sum
+	return join(prints)
 }
 
 // forkTable has a producer's forks by their numbers modulo wire.ForkParts. Two nodes compare the sums of its parts,
@@ -65,10 +66,10 @@ func (ls *Set) forkTable(l *Log, from uint64) *forkTable {
 	return &t
 }
 
-func (t *forkTable) sums() (sums [wire.ForkParts]uint32) {
+func (t *forkTable) sums(salt uint32) (sums [wire.ForkParts]uint32) {
 	for i, part := range t {
 		for _, f := range part {
-			sums[i] ^= f.print
+			sums[i] ^= f.print.With(salt)
 		}
 	}
 	return sums
@@ -76,8 +77,8 @@ func (t *forkTable) sums() (sums [wire.ForkParts]uint32) {
 
 // differing returns as many numbers as an answer may hold, from the parts whose sums are not a peer's.
 // A random order gives each its turn.
-func (t *forkTable) differing(theirs [wire.ForkParts]uint32, random *rand.Rand) (spans []wire.Span) {
-	ours := t.sums()
+func (t *forkTable) differing(theirs [wire.ForkParts]uint32, salt uint32, random *rand.Rand) (spans []wire.Span) {
+	ours := t.sums(salt)
 	for _, i := range random.Perm(len(t)) {
 		if ours[i] == theirs[i] || len(spans) >= local.MaxEntries {
 			continue
@@ -91,7 +92,7 @@ func (t *forkTable) differing(theirs [wire.ForkParts]uint32, random *rand.Rand) 
 
 // OtherForks reports whether a head's sender has forks that differ from the log's.
 func (l *Log) OtherForks(h *wire.Head) bool {
-	return h.Forks != 0 && h.Forks != l.forkSum || h.Unlinked != 0 && h.Unlinked != l.Unlinked
+	return h.Forks != 0 && h.Forks != l.forkSum.With(h.Salt) || h.Unlinked != 0 && h.Unlinked != l.Unlinked.With(h.Salt)
 }
 
 // lowestFork returns the number from which a log's forks count.
@@ -132,7 +133,7 @@ func (ls *Set) NoteVersions(l *Log, seq uint64) {
 		versions := ls.node.Store.Versions(l.Key, at)
 		if len(versions) < 2 && !ls.lateSibling(l, at) {
 			if known {
-				l.forks = slices.Delete(l.forks, i, i+1)
+				l.forks, l.forkSum = slices.Delete(l.forks, i, i+1), Print{}
 			}
 			continue
 		}
@@ -146,7 +147,7 @@ func (ls *Set) NoteVersions(l *Log, seq uint64) {
 		}
 		// Nodes may keep different full sets, and must not differ on whether those are ends.
 		end := full(versions) || full(next) || !differ(next) || slices.ContainsFunc(versions, unnamed)
-		l.forks[i] = fork{at, ls.Fingerprint(l, at), end}
+		l.forks[i], l.forkSum = fork{at, ls.Fingerprint(l, at), end}, Print{}
 	}
 	noted := func(h *block.Header) bool { return h.Producer == l.Key && h.Seq == seq }
 	if versions := ls.node.Store.Versions(l.Key, seq); full(versions) && !slices.ContainsFunc(ls.capped, noted) {
@@ -178,11 +179,11 @@ func full(versions []*block.Header) bool {
 }
 
 // ForkSums returns what a List says of the forks from a number on.
-func (ls *Set) ForkSums(l *Log, from uint64) wire.ForkSums {
-	return wire.ForkSums{From: from, Sums: ls.forkTable(l, from).sums()}
+func (ls *Set) ForkSums(l *Log, from uint64, salt uint32) wire.ForkSums {
+	return wire.ForkSums{From: from, Sums: ls.forkTable(l, from).sums(salt)}
 }
 
 // DifferingForks returns the numbers to list for a peer that has said that.
-func (ls *Set) DifferingForks(l *Log, theirs wire.ForkSums) []wire.Span {
-	return ls.forkTable(l, theirs.From).differing(theirs.Sums, ls.node.Env.Rand)
+func (ls *Set) DifferingForks(l *Log, theirs wire.ForkSums, salt uint32) []wire.Span {
+	return ls.forkTable(l, theirs.From).differing(theirs.Sums, salt, ls.node.Env.Rand)
 }

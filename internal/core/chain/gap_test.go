@@ -40,7 +40,8 @@ func (w *world) keepOnly(kept ...uint64) (archive *node) {
 		}
 		for _, item := range items {
 			if seq := item.Header.Seq; err == nil && (seq > 4 || n == archive && slices.Contains(kept, seq)) {
-				err = s.Save(item.Header, item.Body, 0, w.clock.Now())
+				age := map[bool]time.Duration{true: retention}[seq <= 4]
+				err = s.Save(item.Header, item.Body, age, w.clock.Now())
 			}
 		}
 		if err != nil {

@@ -152,3 +152,21 @@ func TestTheSearchForASiblingsParentDoesNotBringBackWhatIsBeingPruned(t *testing
 		t.Errorf("it has fetched %d blocks again", n.Store.Count(key))
 	}
 }
+
+func TestANodeThatReturnsAfterLongBringsNoExpiredForkBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	producer, away := w.nodes[0], w.nodes[5]
+	w.history(1, 6, 100)
+	w.spread(w.confirm(producer.replace(3)))
+	away.kill()
+	w.run(3 * retention)
+	away.start()
+	w.ready(away)
+	w.run(time.Minute)
+	for _, n := range w.nodes[:5] {
+		if got := n.Store.Count(producer.key); got > 0 {
+			t.Errorf("node %d has fetched %d blocks again", n.index, got)
+		}
+	}
+}

@@ -121,19 +121,19 @@ func TestRejectedBlocksStayWithinTheirKeysShareOfTheDisk(t *testing.T) {
 
 func TestAJoinerFindsAnAcceptedBlockBetweenRejectedOnes(t *testing.T) {
 	t.Parallel()
-	for before, found := range map[int]bool{47: true, 48: false} {
+	for before, after := range map[int]int{47: 48, 48: 48, 240: 240} {
 		w := relayWorld(t)
-		n, all := w.nodes[5], w.nodes[1].branch(nil, before+1+48)
+		n, all := w.nodes[5], w.nodes[1].branch(nil, before+1+after)
 		w.spread(all...)
 		w.run(2 * time.Second) // for the last announcements
 		n.restart(memfs.New())
 		n.Validate = rejectHeaders(slices.Concat(all[:before], all[before+1:])...)
 		w.ready(n)
-		w.run(10 * time.Second)
-		waitsAt := all[0]
-		if found {
-			waitsAt = all[before+1]
+		if !n.holds(all[before]) {
+			t.Errorf("with %d before it, the node is ready without the block", before)
 		}
+		w.run(10 * time.Second)
+		waitsAt := all[before+1]
 		if declined := n.Status().Declined; len(declined) != 1 || declined[0].Header.Seq != waitsAt.Seq {
 			t.Errorf("with %d before it, the node holds %v and names %v", before, n.Store.Ranges(waitsAt.Producer), declined)
 		}

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 // siteWorld has ten nodes. The first four are a site: a producer and enough replicas to confirm its blocks.
@@ -24,14 +26,16 @@ func siteWorld(t *testing.T, behindSentry bool) (w *world, site []*node) {
 }
 
 // A site is restored while it is cut off, and confirms block 3 again. The other nodes have pruned that number.
-func TestAConfirmedBlockThatReusesAnExpiredNumberIsCalledStranded(t *testing.T) {
+func TestAConfirmedBlockThatReusesAnExpiredNumberReachesEveryReader(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		expired      int // the blocks since the backup
+		expired      int    // the blocks since the backup
+		further      uint64 // the blocks that follow it
 		behindSentry bool
 	}{
 		"below the key's last number": {expired: 4},
 		"at the key's last number":    {expired: 1},
+		"three of them":               {expired: 6, further: 2},
 		"behind a sentry":             {expired: 4, behindSentry: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -43,6 +47,8 @@ func TestAConfirmedBlockThatReusesAnExpiredNumberIsCalledStranded(t *testing.T) 
 				backups[n] = n.disk.Clone()
 			}
 			w.history(1, c.expired, 100)
+			reader := stream.Follow(w.nodes[9].Store, nil)
+			events(reader)
 			w.run(retention + time.Minute)
 
 			w.isolate(0, 1, 2, 3)
@@ -57,13 +63,15 @@ func TestAConfirmedBlockThatReusesAnExpiredNumberIsCalledStranded(t *testing.T) 
 			for _, n := range site {
 				n.turn(n.ForceReady)
 			}
-			again := w.confirm(producer.offer(w.body(100), 3))
+			var again []*block.Header
+			for seq := range 1 + c.further {
+				again = append(again, w.confirm(producer.offer(w.body(100), 3+seq)))
+			}
 			w.isolate()
 			w.redial()
-			w.run(30 * time.Second)
-			if stranded := producer.Status().Stranded; len(stranded) != 1 || !stranded[0].SameBlock(again) {
-				t.Errorf("the status names %v", stranded)
-			}
+			w.spread(again[c.further])
+			w.handsOver(stream.Follow(w.nodes[8].Store, reader.Cursor()), again...)
+			w.handsOver(reader, again...)
 		})
 	}
 }

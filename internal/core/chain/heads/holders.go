@@ -144,9 +144,11 @@ func (tb *Table) HighestClaimed(l *logs.Log) (top uint64) {
 	return top
 }
 
-// ClaimsOtherForks reports whether a chosen peer has forks that differ from a log's.
-func (tb *Table) ClaimsOtherForks(l *logs.Log) bool {
-	return slices.ContainsFunc(tb.Claims(l), func(cl *Claim) bool { return cl.Row.Chosen && l.OtherForks(&cl.Head) })
+// ClaimsSibling reports whether a chosen peer has forks that differ from a log's, or a block that may reuse a number.
+func (tb *Table) ClaimsSibling(l *logs.Log, seq uint64) bool {
+	return slices.ContainsFunc(tb.Claims(l), func(cl *Claim) bool {
+		return cl.Row.Chosen && (l.OtherForks(&cl.Head) || cl.Through == seq && tb.logs.MayReuseNumber(l, &cl.Head))
+	})
 }
 
 // MayBeHeld reports whether some peer's head covers a number.

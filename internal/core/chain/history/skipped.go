@@ -186,6 +186,12 @@ func (bs *Bases) seekThroughSentries(s *skip) {
 // HasSkip reports whether the node has given up on some of a producer's blocks within the last window.
 func (bs *Bases) HasSkip(l *logs.Log) bool { return bs.skipOf(l.Key) != nil }
 
+// Expired reports whether a number lies below the base, and below all that the node has lately skipped. Under its checkpoint none does.
+func (bs *Bases) Expired(l *logs.Log, seq uint64) bool {
+	s := bs.skipOf(l.Key)
+	return seq < l.Base && (s == nil || seq < s.First && s.First <= s.Last)
+}
+
 // Skipped returns those blocks, if HasSkip.
 func (bs *Bases) Skipped(l *logs.Log) store.Skip { return bs.skipOf(l.Key).Skip }
 

@@ -73,18 +73,19 @@ type backlog struct {
 	soughtInVain     []block.Ref     // blocks whose missing predecessors no peer has supplied; oldest first
 	rejectedSiblings []*block.Header // those of them whose numbers are held; latest first
 	judged           [2]env.Time     // when it last rejected the next block, and the one that a stream needs below the base
-	undelivered      int             // failures to deliver since a block last arrived
-	old              uint64          // the highest number that was overdue when it was listed
-	earlier          uint64          // the highest number of a header that may be from before this run
-	peerBase         uint64          // the highest base that a chosen peer has reported
-	unsaved          int             // bytes that wait for the disk
+	survey           survey
+	undelivered      int    // failures to deliver since a block last arrived
+	old              uint64 // the highest number that was overdue when it was listed
+	earlier          uint64 // the highest number of a header that may be from before this run
+	peerBase         uint64 // the highest base that a chosen peer has reported
+	unsaved          int    // bytes that wait for the disk
 }
 
 // Heads is what this package needs of heads.Table, which knows what peers hold.
 type Heads interface {
 	Chosen(p *peer.Peer) bool
 	Claimed() []*logs.Log
-	ClaimsOtherForks(l *logs.Log) bool
+	ClaimsSibling(l *logs.Log, seq uint64) bool
 	KnowsHolders() bool
 	MayBeHeld(l *logs.Log, seq uint64) bool
 	OtherHolder(l *logs.Log, seq uint64, not ident.Key) *peer.Peer

@@ -26,6 +26,13 @@ func (ls *Set) ShowsSibling(l *Log, h *wire.Head) bool {
 	return l.otherVersions(h) || differsAt(h.Top, h.Tip) || h.Edge != 0 && differsAt(h.Through, h.Edge)
 }
 
+// MayReuseNumber reports whether a head's run of blocks ends inside the window, at a number that has expired here. A producer on
+// an old disk may have signed that again. No node need hold both versions, so no fork would show it.
+func (ls *Set) MayReuseNumber(l *Log, h *wire.Head) bool {
+	return h.Start <= h.Through && ls.bases.Expired(l, h.Through) && (h.Through < l.Top || l.OtherTip(h)) &&
+		len(ls.node.Store.Versions(l.Key, h.Through)) == 0
+}
+
 // Keeps reports whether the node still has what it saved of a key that it no longer lists. l may be nil.
 func (ls *Set) Keeps(l *Log) bool {
 	if l == nil {

@@ -113,12 +113,12 @@ func (ls *Set) LoadForks() {
 	}
 }
 
-// loadTwins notes the numbers of a new log that have one body under several headers. The store counts no conflict for those.
-func (ls *Set) loadTwins(l *Log) {
+// loadUncontested notes the forks of a new log for which the store counts no conflict: one body under several headers, and late siblings.
+func (ls *Set) loadUncontested(l *Log) {
 	held := ls.node.Store.Between(l.Key, 1, MaxSeq)
-	for i := 1; i < len(held); i++ {
-		if held[i].Seq == held[i-1].Seq && held[i].Hash == held[i-1].Hash {
-			ls.NoteVersions(l, held[i].Seq)
+	for i, h := range held {
+		if h.Seq < l.Base || i > 0 && h.Seq == held[i-1].Seq && h.Hash == held[i-1].Hash {
+			ls.NoteVersions(l, h.Seq)
 		}
 	}
 	if len(l.forks) > 0 {
@@ -160,12 +160,14 @@ func (ls *Set) Capped() []*block.Header {
 	return slices.DeleteFunc(slices.Clone(ls.capped), func(h *block.Header) bool { return !full(ls.node.Store.Versions(h.Producer, h.Seq)) })
 }
 
-// lateSibling reports whether a number has expired here, and yet has a replacement inside the window. The version that
-// it was added to is gone, but readers may have taken that one, so peers must hear of it as of any fork.
-// Other blocks do not count, or one false age could bring expired history back to every node.
+// lateSibling reports whether a number has expired here, and yet has a version inside the window that is a replacement, or ends
+// a branch. The other version is gone, but readers may have taken that one, so peers must hear of it as of any fork.
+// Other blocks do not count, or false ages could bring all expired history back to every node.
 func (ls *Set) lateSibling(l *Log, seq uint64) bool {
-	replaces := func(h *block.Header) bool { return h.Replaces }
-	return seq < l.Base && slices.ContainsFunc(ls.node.Store.Versions(l.Key, seq), replaces) && ls.InWindow(l, seq)
+	late := func(h *block.Header) bool {
+		return h.Replaces || ls.bases.Expired(l, seq) && !ls.PastWindow(h) && !ls.NamedNext(l, seq, h.Hash)
+	}
+	return seq < l.Base && slices.ContainsFunc(ls.node.Store.Versions(l.Key, seq), late) && ls.InWindow(l, seq)
 }
 
 // differ reports whether versions of one number have several bodies.

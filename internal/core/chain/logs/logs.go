@@ -49,6 +49,7 @@ func (ls *Set) Connect(bases Bases, endings Endings) {
 
 // Bases is what this package needs of history.Bases, which decides where histories begin.
 type Bases interface {
+	Expired(l *Log, seq uint64) bool
 	HasSkip(l *Log) bool
 	ReclaimFrom(l *Log, fork uint64)
 	SkippedTo(l *Log, first uint64) bool

@@ -35,7 +35,7 @@ func (ks *Keys) describeKey(p *publisher, s *Status) {
 	if objected != nil {
 		s.Objected = append(s.Objected, objected)
 	}
-	if stranded := ks.stranded(p, l); stranded != nil {
+	if stranded := ks.stranded(p); stranded != nil {
 		s.Stranded = append(s.Stranded, stranded)
 	}
 	explained := p.place.hole.seq != 0 || objected != nil && objected.Seq > ks.confirmedThrough(p)

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -64,32 +63,17 @@ func (ks *Keys) strandedBelow(p *publisher) uint64 {
 	return p.peerBases.reachedBy(max(respondents.Count/2, respondents.Count-max(1, ks.node.Network.Confirmations))+1, respondents)
 }
 
-// expiredBelow returns the number below which a key's blocks have expired at most peers, or later ones had before this
-// node could get them. A fresh block there has reused its number, and those peers do not take it, whoever has confirmed it.
-func (ks *Keys) expiredBelow(p *publisher, l *logs.Log) uint64 {
-	respondents := ks.heads.Respondents()
-	below := p.prunedBases.reachedBy(respondents.Count/2+1, respondents)
-	if ks.bases.HasSkip(l) {
-		if skip := ks.bases.Skipped(l); skip.First <= skip.Last {
-			return max(below, skip.First)
-		}
-	}
-	return below
-}
-
 // stranded returns the lowest block that a key has lately signed here, or still awaits, and that may not spread. It may be nil.
-func (ks *Keys) stranded(p *publisher, l *logs.Log) *block.Header {
-	below, expired := ks.strandedBelow(p), ks.expiredBelow(p, l)
-	end := max(below, expired)
-	beforeBase := ks.node.Store.Between(p.Key, 1, min(end, ks.node.Store.Base(p.Key))-1)
-	inWindow := ks.node.Store.Between(p.Key, min(end, ks.node.Store.WindowStart(p.Key, ks.node.Now())), end-1)
+func (ks *Keys) stranded(p *publisher) *block.Header {
+	below := ks.strandedBelow(p)
+	beforeBase := ks.node.Store.Between(p.Key, 1, min(below, ks.node.Store.Base(p.Key))-1)
+	inWindow := ks.node.Store.Between(p.Key, min(below, ks.node.Store.WindowStart(p.Key, ks.node.Now())), below-1)
 	for _, h := range slices.Concat(beforeBase, inWindow) {
 		if !ks.node.Store.MadeHere(h) || ks.logs.PastWindow(h) {
 			continue
 		}
 		replicated := ks.node.Network.Confirmations > 0 && h.Seq <= ks.confirmedThrough(p) && len(ks.node.Store.Versions(p.Key, h.Seq)) == 1
-		reused := h.Seq < expired && !h.Replaces && ks.node.Store.KnowsDowntime(h)
-		if h.Seq < below && !replicated || reused {
+		if !replicated {
 			return h
 		}
 	}

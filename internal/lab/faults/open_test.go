@@ -21,10 +21,6 @@ var openSchedules = map[string]check.Kind{
 	"2028": check.Slow,
 	// Only a corrupt node has some blocks below the honest peers' tops. Their answers count only once those fetches have failed, after 10 s.
 	"2034": check.Slow,
-	// The only fast peer does not list a producer. A greedy one's pushes fill the uplinks of the others, which refuse most Pulls.
-	"72000930f": check.Slow,
-	// A wiped producer publishes six lost blocks again, and a new one. A node on 3.6 Mbit/s cannot tell which is new, and pulls the earlier ones.
-	"72000645f": check.Slow,
 	// A downlink is slower than the chain, and the first stripes of a greedy producer's pushes fill it before Done can stop them.
 	"92000053f": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.

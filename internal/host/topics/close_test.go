@@ -108,7 +108,7 @@ func TestAPostIsNotOfferedAgainToAPeerThatAwaitsIt(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.subscribers(1)[0]
 		s := n.stranger(100)
-		s.send(frame{kind: kindSubscribe})
+		s.send(frame{kind: kindReceipt}, frame{kind: kindSubscribe})
 		n.post([]byte("slow"))
 		s.await(kindOffer)
 		s.send(frame{kind: kindAnswer, wanted: []bool{true}})
@@ -127,6 +127,20 @@ func TestASubscriberThatClosesFirstStillGivesItsReceipt(t *testing.T) {
 		nodes[1].Close()
 		if nodes[1].wantCount("topic_accepted", 1); nodes[0].Close() != 0 {
 			w.Error("the post counts as unsent")
+		}
+	})
+}
+
+func TestPostsToAReleaseWithoutReceiptsLeaveTheQueue(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.subscribers(1)[0]
+		old := n.stranger(100)
+		old.send(frame{kind: kindSubscribe})
+		n.post([]byte("taken"))
+		old.await(kindOffer)
+		old.send(frame{kind: kindAnswer, wanted: []bool{true}})
+		if old.await(kindBody); n.Status()[0].Unsent > 0 {
+			w.Error("the post waits for a receipt")
 		}
 	})
 }

@@ -3,9 +3,12 @@ package topics
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 )
 
@@ -22,6 +25,57 @@ func TestSoundSubscribersFindEachOtherAmongDeadJudges(t *testing.T) {
 		}
 		for _, n := range sound {
 			n.wantCount("topic_accepted", 1)
+		}
+	})
+}
+
+// Whether the test above passes is then no matter of chance.
+func TestAMessageIsOfferedToEachOf200DeadJudges(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var asked sync.Map
+		for i := range 200 {
+			dead := w.add()
+			dead.config.Providers = func(context.Context, string) ([]ident.Key, error) { return nil, nil }
+			dead.subscribe(func(context.Context, []Message) ([]judge.Verdict, error) {
+				asked.Store(i, true)
+				return nil, errors.New("dead")
+			})
+		}
+		w.add().post([]byte("once"))
+		time.Sleep(stageTime)
+		count := 0
+		for range asked.Range {
+			count++
+		}
+		if count != 200 {
+			w.Errorf("it came to %d", count)
+		}
+	})
+}
+
+func TestDialsAmongDeadJudgesSlowDown(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for range 100 {
+			dead := w.add()
+			dead.config.Providers = func(context.Context, string) ([]ident.Key, error) { return nil, nil }
+			dead.subscribe(func(context.Context, []Message) ([]judge.Verdict, error) { return nil, errors.New("dead") })
+		}
+		poster := w.add()
+		var dials atomic.Int64
+		dial := poster.config.Dial
+		poster.config.Dial = func(ctx context.Context, peer ident.Key, service string) (Conn, error) {
+			dials.Add(1)
+			return dial(ctx, peer, service)
+		}
+		for range 2 {
+			dials.Store(0)
+			for range 12 {
+				poster.post(unique(1, 8)...)
+				time.Sleep(5 * time.Second)
+			}
+		}
+		if dials.Load() > 3*60 {
+			w.Errorf("the second minute had %d dials", dials.Load())
 		}
 	})
 }

@@ -18,35 +18,40 @@ const (
 	batchBytes = 256 << 10
 	// A message that got no verdict rests for a pause that doubles up to longestRest.
 	longestRest = time.Second
+	// lastLine comes after those of the ranks. A rank that is deferred much waits there, so that it holds up no new message.
+	lastLine = ranks
 )
 
 // Judge gives one verdict for each message.
 type Judge func(context.Context, []Message) ([]judge.Verdict, error)
 
-// candidate is a message that has no verdict yet. It takes room in its link's window until it has.
+// candidate is a message that has no verdict yet. It takes room in its link's window until the judge has answered for it.
 type candidate struct {
 	*entry
-	from *account
-	lane rank
-	took time.Duration // to pull
-	rest time.Duration
-	due  time.Time // when its rest ends
+	from     *account
+	lane     rank
+	line     rank          // in which it waits for the judge
+	answered bool          // so that its room is given back
+	took     time.Duration // to pull
+	rest     time.Duration
+	due      time.Time // when its rest ends
 }
 
 // inbox is the candidates of one origin that are not with the judge.
 type inbox struct {
 	origin  overlay.Origin
-	waiting [ranks]queue[*candidate]
+	waiting [lastLine + 1]queue[*candidate]
 	resting queue[*candidate]
 	bytes   int
 }
 
 type judging struct {
-	judge   Judge
-	inboxes []*inbox
-	turn    int        // the inbox that went last
-	waiting [ranks]int // candidates
-	bytes   int        // of all candidates
+	judge    Judge
+	inboxes  []*inbox
+	turn     int               // the inbox that went last
+	waiting  [lastLine + 1]int // candidates
+	deferred [ranks]loudness
+	bytes    int // of all candidates
 	// calls is the goroutines that call the judge, and starting those that have yet to take a batch.
 	calls, starting int
 	faults          verdicts.Faults
@@ -71,8 +76,8 @@ func (j *judging) file(c *candidate, now time.Time) {
 	if in.bytes += c.cost(); c.due.After(now) {
 		in.resting.push(c)
 	} else {
-		in.waiting[c.rank].push(c)
-		j.waiting[c.rank]++
+		in.waiting[c.line].push(c)
+		j.waiting[c.line]++
 	}
 }
 
@@ -80,7 +85,7 @@ func (j *judging) file(c *candidate, now time.Time) {
 func (j *judging) take(in *inbox, q *queue[*candidate]) *candidate {
 	c := q.pop()
 	if in.bytes -= c.cost(); q != &in.resting {
-		j.waiting[c.rank]--
+		j.waiting[c.line]--
 	}
 	return c
 }
@@ -88,7 +93,7 @@ func (j *judging) take(in *inbox, q *queue[*candidate]) *candidate {
 // submit has a message judged. Where room is short, the origin that takes the most loses its loudest.
 func (t *Topic) submit(c *candidate, now time.Time) {
 	j := &t.judging
-	t.store.held[c.tag] = c.entry
+	t.store.held[c.tag], c.line = c.entry, c.rank
 	if j.bytes += c.cost(); j.judge == nil {
 		t.settle(c, judge.Accept, now)
 		return
@@ -96,7 +101,7 @@ func (t *Topic) submit(c *candidate, now time.Time) {
 	for j.file(c, now); j.bytes > maxUnjudged; {
 		in := slices.MaxFunc(j.inboxes, func(a, b *inbox) int { return a.bytes - b.bytes })
 		q := &in.resting
-		for r := ranks - 1; len(*q) == 0; r-- {
+		for r := lastLine; len(*q) == 0; r-- {
 			q = &in.waiting[r]
 		}
 		t.discard(j.take(in, q), "drop_topic_unjudged")
@@ -131,6 +136,9 @@ func (t *Topic) callJudge() {
 		}
 		now := time.Now()
 		for i, c := range batch {
+			if err == nil && answers[i] == judge.NotYet {
+				j.putOff(c, now)
+			}
 			t.settle(c, answers[i], now)
 		}
 	}
@@ -140,7 +148,7 @@ func (t *Topic) callJudge() {
 // nextBatch takes the lowest ranks first, and within a rank the origins in turn.
 func (j *judging) nextBatch(size int) (batch []*candidate, messages []Message) {
 	bytes := 0
-	for r := range ranks {
+	for r := range j.waiting {
 		for j.waiting[r] > 0 && len(batch) < size && bytes < batchBytes {
 			j.turn = (j.turn + 1) % len(j.inboxes)
 			if in := j.inboxes[j.turn]; len(in.waiting[r]) > 0 {
@@ -176,7 +184,22 @@ func (t *Topic) settle(c *candidate, verdict judge.Verdict, now time.Time) {
 // dismiss gives back the room that a candidate took.
 func (t *Topic) dismiss(c *candidate) {
 	t.judging.bytes -= c.cost()
-	c.from.refund(c.lane, c.tag)
+	c.leaveWindow()
+}
+
+func (c *candidate) leaveWindow() {
+	if !c.answered {
+		c.answered = true
+		c.from.refund(c.lane, c.tag)
+	}
+}
+
+// putOff takes a candidate that the judge itself has deferred out of the way of others.
+func (j *judging) putOff(c *candidate, now time.Time) {
+	c.leaveWindow()
+	if c.line = c.rank; j.deferred[c.rank].add(now, c.cost()) > 0 {
+		c.line = lastLine
+	}
 }
 
 func (t *Topic) discard(c *candidate, why env.Counter) {
@@ -192,7 +215,9 @@ func (t *Topic) rejudge(now time.Time) {
 		for r := range in.waiting {
 			for q := &in.waiting[r]; len(*q) > 0 && now.Sub((*q)[0].since) > judgeWithin; {
 				t.discard(j.take(in, q), "drop_topic_unjudged")
-				j.faults.Add(verdicts.ErrBehind)
+				if r != lastLine {
+					j.faults.Add(verdicts.ErrBehind)
+				}
 			}
 		}
 		for range len(in.resting) {

@@ -215,6 +215,7 @@ func (t *Topic) awaitTurn(l *link) bool {
 func (t *Topic) compose(l *link) (b []byte) {
 	drain(l.wake)
 	if t.subscribed && !l.told {
+		b = frame{kind: kindReceipt}.appendTo(b) // which shows that it gives them
 		b, l.told = frame{kind: kindSubscribe}.appendTo(b), true
 	}
 	for r := range rank(ranks) {

@@ -15,6 +15,7 @@ const reportWithin, shunFor = 2 * time.Second, 20 * time.Second
 type reports struct {
 	untold  time.Time // since when this node has had something to report
 	awaited time.Time // since when the peer has owed a report
+	made    bool      // by this node, ever
 	mute    bool
 }
 
@@ -31,16 +32,23 @@ func lasted(since time.Time, d time.Duration) bool { return !since.IsZero() && t
 func (t *Topic) report(failing bool, now time.Time) {
 	t.judging.failing = failing
 	for _, l := range t.neighbours.links {
-		begin(&l.reports.untold, now)
+		if begin(&l.reports.untold, now); t.reportDue(l) {
+			signal(l.wake)
+		}
 	}
 }
 
-// appendReport piggybacks a report on a write. One that has found none for longestTurn goes alone.
+// reportDue is true once a report has found no write for longestTurn. A new neighbour is told of a failure at once, so that it moves on.
+func (t *Topic) reportDue(l *link) bool {
+	return lasted(l.reports.untold, longestTurn) || t.judging.failing && !l.reports.made
+}
+
+// appendReport piggybacks a report on a write. One that is due goes alone.
 func (t *Topic) appendReport(b []byte, l *link) []byte {
-	if since := l.reports.untold; since.IsZero() || len(b) == 0 && !lasted(since, longestTurn) {
+	if !t.reportDue(l) && (l.reports.untold.IsZero() || len(b) == 0) {
 		return b
 	}
-	l.reports.untold = time.Time{}
+	l.reports.untold, l.reports.made = time.Time{}, true
 	if t.judging.failing {
 		return frame{kind: kindFailing}.appendTo(b)
 	}
@@ -66,7 +74,7 @@ func (t *Topic) markMute(l *link) {
 
 func (t *Topic) chaseReports() {
 	for _, l := range t.neighbours.links {
-		if lasted(l.reports.untold, longestTurn) || l.receipts.due() {
+		if t.reportDue(l) || l.receipts.due() {
 			signal(l.wake)
 		}
 		if lasted(l.reports.awaited, reportWithin) {

@@ -20,8 +20,9 @@ const (
 	maxAccepted, originAccepted = 56, 8
 	// A node that lacks links searches at pauses that double between these, or up to lonelyPause while it has none.
 	firstSearchPause, lonelyPause, lastSearchPause = 250 * time.Millisecond, 2 * time.Second, 8 * time.Second
-	// After quickSearches in a row, as when all peers are mute, searches are lonelyPause apart. One comes back in each lastSearchPause.
-	quickSearches = 64
+	// After quickDials in a row, as when all peers are mute, each dial needs a search, and those are lonelyPause apart.
+	// A search counts for wantDialed, and so many come back in each lastSearchPause.
+	quickDials = 256
 	// About every rotateEvery a node replaces its oldest dialed link. That joins the halves of a healed partition.
 	// A young topic does so sooner, or the first subscribers would keep the links of all that came next.
 	rotateEvery = time.Minute
@@ -79,9 +80,6 @@ func (t *Topic) link(l *link) {
 	}
 	l.life, l.end = context.WithCancel(t.life)
 	context.AfterFunc(l.life, func() { c.Abort(nil) })
-	if t.judging.failing {
-		l.reports.untold = time.Now()
-	}
 	signal(l.wake)
 	t.running.Go(func() { t.read(l) })
 	t.running.Go(func() { t.write(l) })
@@ -143,14 +141,17 @@ func (t *Topic) lacking() int {
 
 // keepLinked dials subscribers for as long as the topic lasts.
 func (t *Topic) keepLinked() {
-	var searches env.Bucket
+	var dials env.Bucket
+	afford := func(count int) bool {
+		return dials.Take(time.Since(t.began), float64(count), wantDialed/lastSearchPause.Seconds(), quickDials)
+	}
 	for pause := firstSearchPause; t.life.Err() == nil; {
-		t.dialSome(max(1, t.lacking()))
+		dialed := t.search(afford)
 		rest := firstSearchPause // in which a peer with no room ends its link
-		if !searches.Take(time.Since(t.began), 1, 1/lastSearchPause.Seconds(), quickSearches) {
+		if !afford(wantDialed) {
 			rest = lonelyPause
 		}
-		if !sleep(t.life, rest) {
+		if !sleep(t.life, rest-time.Since(dialed)) {
 			return
 		}
 		wait := min(max(time.Since(t.began)/2, time.Second), rotateEvery)
@@ -167,26 +168,40 @@ func (t *Topic) keepLinked() {
 	}
 }
 
-// awaitLoss waits for some time, unless a link ends and leaves the node short of them.
-func (t *Topic) awaitLoss(limit time.Duration) {
+// awaitLoss waits for some time, unless a link ends and leaves the node short of them. It then returns by how many.
+func (t *Topic) awaitLoss(limit time.Duration) int {
 	ctx, cancel := context.WithTimeout(t.life, limit)
 	defer cancel()
 	for {
 		select {
 		case <-t.neighbours.lost:
-			if t.lacking() > 0 {
-				return
+			if count := t.lacking(); count > 0 {
+				return count
 			}
 		case <-ctx.Done():
-			return
+			return 0
 		}
 	}
 }
 
-// dialSome searches for subscribers, and dials them in turn until so many have answered.
-func (t *Topic) dialSome(count int) {
-	service := ServicePrefix + t.name
-	keys, _ := t.Providers(t.life, service) // a search that fails is made again, like one that finds nobody
+// search finds subscribers and dials some. Links that end or fall mute at once are replaced from the rest,
+// since a message is not offered for long. It returns when it last dialed.
+func (t *Topic) search(afford func(dials int) bool) (dialed time.Time) {
+	keys, _ := t.Providers(t.life, ServicePrefix+t.name) // a search that fails is made again, like one that finds nobody
+	for count, more := max(1, t.lacking()), true; more; {
+		keys = t.dialSome(keys, count)
+		dialed = time.Now()
+		count = t.awaitLoss(firstSearchPause)
+		if more = count > 0 && len(keys) > 0 && afford(count); !more && count > 0 {
+			signal(t.neighbours.lost) // for the next search
+		}
+	}
+	t.keepSpares(keys)
+	return dialed
+}
+
+// dialSome dials subscribers in turn until so many have answered, and returns the rest.
+func (t *Topic) dialSome(keys []ident.Key, count int) []ident.Key {
 	ctx, cancel := context.WithCancel(t.life)
 	defer cancel()
 	answered := make(chan bool, len(keys))
@@ -198,7 +213,7 @@ func (t *Topic) dialSome(count int) {
 			}
 			open++
 			t.running.Go(func() {
-				c, err := t.Dial(ctx, key, service)
+				c, err := t.Dial(ctx, key, ServicePrefix+t.name)
 				if err == nil {
 					t.link(&link{conn: c, dialed: true})
 				}
@@ -213,5 +228,5 @@ func (t *Topic) dialSome(count int) {
 		case <-time.After(dialStagger):
 		}
 	}
-	t.keepSpares(keys)
+	return keys
 }

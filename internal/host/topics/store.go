@@ -32,26 +32,36 @@ type store struct {
 	fresh [ranks]ledger[*entry]
 	stale ledger[*entry]
 	// seen says whether a message was accepted. sightings has its keys by rank, and last those that were rejected.
+	// One that was rejected and then posted is in both.
 	seen      map[tag]bool
 	sightings [ranks + 1]queue[sighting]
 }
 
 func (s *store) remember(e *entry, accepted bool, now time.Time) {
-	if _, known := s.seen[e.tag]; !known {
-		class := e.rank
-		if !accepted {
-			class = ranks
-		}
-		s.sightings[class].push(sighting{e.tag, now.Unix()})
+	if was, known := s.seen[e.tag]; known && was == accepted {
+		return
 	}
-	if s.seen[e.tag] = accepted; len(s.seen) > maxSeen {
-		longest := &s.sightings[0]
-		for i := range s.sightings {
-			if len(s.sightings[i]) > len(*longest) {
-				longest = &s.sightings[i]
-			}
+	class := int(e.rank)
+	if !accepted {
+		class = ranks
+	}
+	s.seen[e.tag] = accepted
+	s.sightings[class].push(sighting{e.tag, now.Unix()})
+	longest, all := 0, 0
+	for i, q := range s.sightings {
+		if all += len(q); len(q) > len(s.sightings[longest]) {
+			longest = i
 		}
-		delete(s.seen, longest.pop().tag)
+	}
+	if all > maxSeen {
+		s.forget(longest)
+	}
+}
+
+// forget drops a class's oldest sighting, and its verdict unless that has changed since.
+func (s *store) forget(class int) {
+	if name := s.sightings[class].pop().tag; s.seen[name] == (class < ranks) {
+		delete(s.seen, name)
 	}
 }
 
@@ -127,7 +137,7 @@ func (t *Topic) expire(now time.Time) {
 	}
 	for i := range s.sightings {
 		for q := &s.sightings[i]; len(*q) > 0 && (*q)[0].at < now.Add(-seenFor).Unix(); {
-			delete(s.seen, q.pop().tag)
+			s.forget(i)
 		}
 	}
 }

@@ -112,6 +112,50 @@ func TestASlowJudgeIsAskedForLessAfterATimeout(t *testing.T) {
 	})
 }
 
+func TestDeferredMessagesHoldUpNoOthers(t *testing.T) {
+	for title, c := range map[string]struct {
+		count, size int // of those deferred, twice a second
+		each        time.Duration
+	}{"large": {1, 100_000, 0}, "many": {200, 250, 0}, "many, and a slow judge": {200, 250, 8 * time.Millisecond}} {
+		t.Run(title, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				n := w.add().subscribe(judgeEach(func(m Message) judge.Verdict {
+					if time.Sleep(c.each); len(m.Data) == c.size {
+						return judge.NotYet
+					}
+					return judge.Accept
+				}))
+				poster, good, began := w.subscribers(2)[0], unique(60, 200), time.Now()
+				for _, data := range good {
+					poster.post(append(unique(c.count, c.size), data)...)
+					time.Sleep(time.Second / 2)
+				}
+				time.Sleep(judgeWithin)
+				for i, data := range good {
+					if took := n.when(data).Sub(began.Add(time.Duration(i) * time.Second / 2)); took < 0 || took > 3*time.Second {
+						w.Fatalf("message %d took %v, and %d came", i, took, n.count("topic_accepted"))
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAPostIsRememberedForItsOwnTimeAfterARejection(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n, data := w.add().subscribe(judgeEach(func(Message) judge.Verdict { return judge.Reject })), []byte("early")
+		w.subscribers(1)
+		n.stranger(100).give(0, data)
+		time.Sleep(seenFor - stageTime)
+		n.wantCount("drop_topic_rejected", 1)
+		for range 10 {
+			n.post(data)
+			time.Sleep(stageTime + time.Second)
+		}
+		n.wantCount("topic_accepted", 1)
+	})
+}
+
 func TestLoudPostersCostAQuietOneNothingAtAnyHop(t *testing.T) {
 	inWorld(t, func(w *world) {
 		nodes := w.subscribers(3)

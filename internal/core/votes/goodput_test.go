@@ -1,6 +1,7 @@
 package votes
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -24,5 +25,24 @@ func TestTheLastWordsOfACarrierThatDiedDoNotMakeTheUplinkCongested(t *testing.T)
 		if g.congested() != want {
 			t.Errorf("with a carrier last heard %v after the handoffs left, congested is %v", heardAfter, g.congested())
 		}
+	}
+}
+
+func TestACongestionEndsWithItsCauseThoughVotesComeInBursts(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 0)
+	voter := w.nodes[0]
+	g := voter.relay.outbox.goodput
+	for burst := range 25 {
+		if burst == 10 {
+			g.congestedUntil = voter.env.Now() + missMemory
+		}
+		for i := range 100 {
+			_ = voter.cast(fmt.Sprintf("%64d%64d", burst, i)) // a congested uplink refuses some
+		}
+		w.run(200 * time.Millisecond)
+	}
+	if g.congested() {
+		t.Error("the uplink is congested after 3 s without loss or delay")
 	}
 }

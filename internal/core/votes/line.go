@@ -51,11 +51,7 @@ func (l *line) join(patience time.Duration, turn func()) {
 func (l *line) advance() {
 	for len(l.waiters) > 0 {
 		first := l.waiters[0]
-		hasCredit := l.outbox.hasCredit()
-		if !hasCredit {
-			l.outbox.goodput.reached()
-		}
-		if (!hasCredit || l.intake.crowded()) && l.env.Now() < first.until {
+		if (!l.outbox.hasCredit() || l.intake.crowded()) && l.env.Now() < first.until {
 			l.timer.Within(linePoll)
 			return
 		}

@@ -147,6 +147,8 @@ const (
 	downWitnesses, regularSay, regularFor = 8, 4, 10 * time.Second
 	// One flow is limited once it has been losing for flowTime. A block from many senders overflows a downlink for less.
 	flowTime = 200 * time.Millisecond
+	// A path is shallow once leastClipped turns in a row have lost their tails. Fewer take random loss for that.
+	leastClipped = 6
 	// A pause counts for at most idleFactor times what the loads before it took at the pace. Several add up to longestBusy.
 	// More finds the limit of a half-idle link in fewer cuts, and underrates one that is used in bursts.
 	idleFactor, longestBusy = 8, 50 * time.Millisecond

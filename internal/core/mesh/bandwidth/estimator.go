@@ -50,6 +50,7 @@ type Estimator struct {
 	flows      peer.Slot[flow]
 	unsampled  int // bytes that have left since the uplink's latest load
 	complaints env.Bucket
+	depth      depth // of all flows together
 
 	underrated stretch // of the downlink
 	bursts     bursts
@@ -70,11 +71,13 @@ type direction struct {
 	pending   bool
 	awaited   []sentTrain // the latest with no result, oldest first
 	spent     env.Bucket
+	hopeful   bool // the next train may find more: the link is full, or the last one did
 	pause     time.Duration
 	followUps int           // that are left
 	waited    time.Duration // by the next train, for a quiet link
 	fullUntil env.Time      // before which that wait would be in vain
 	full      stretch
+	halfPaid  bool // the next train is, by a stretch
 
 	unprobed int // bytes since the last probe
 	missed   int // probes in a row

@@ -18,6 +18,7 @@ type flow struct {
 	turns      []turn // that await a report, oldest first
 	gauge             // of what is sent to it
 	out, in    witness
+	depth      depth
 	downlink   float64 // as the peer last claimed it
 }
 
@@ -50,7 +51,8 @@ func (w *witness) add(s sample) {
 // turn is the datagrams with counters from first to before end. Reports have reached next.
 type turn struct {
 	first, next, end uint32
-	lost             int
+	missing, lost    int // the latter without those at a crowded receiver
+	lostLast         bool
 	link, flow       load
 }
 
@@ -89,6 +91,9 @@ func (e *Estimator) onArrivals(from *peer.Peer, m *wire.Arrivals) {
 		if t := &f.turns[0]; now-t.link.at < memory {
 			s := sample{t.link, int(t.end - t.first), t.lost}
 			f.out.add(s)
+			if f.depth.add(now, t, &f.gauge); e.up.limits(now) { // which a few peers cannot bring about
+				e.depth.add(now, t, &e.up.gauge)
+			}
 			link = e.up.add(s) || link
 			s.load = t.flow
 			flow = f.add(s) || flow
@@ -135,8 +140,10 @@ func (t *turn) count(m *wire.Arrivals) bool {
 	end := m.Last + 1
 	for i, run := range m.Runs {
 		first := end - min(uint32(run), end)
-		if i%2 == 1 && !m.Crowded {
-			t.lost += max(0, int(min(end, t.end))-int(max(first, t.next)))
+		if missing := int(min(end, t.end)) - int(max(first, t.next)); i%2 == 1 && missing > 0 {
+			if t.missing, t.lostLast = t.missing+missing, t.lostLast || t.end <= end; !m.Crowded {
+				t.lost += missing
+			}
 		}
 		end = first
 	}
@@ -237,8 +244,19 @@ func (e *Estimator) FlowRate(to *peer.Peer) float64 {
 	if f := e.flows.Find(to); f != nil {
 		f.followClaim(to)
 		rate = min(rate, f.allowed(e.env.Now()))
+		if _, shallow := e.ShortTurn(to); shallow {
+			rate = min(rate, max(f.downlink, leastLimit), e.up.pace(e.env.Now()))
+		}
 	}
 	return rate
+}
+
+// ShortTurn implements uplink.Feedback.
+func (e *Estimator) ShortTurn(to *peer.Peer) (datagrams int, ok bool) {
+	if f := e.flows.Find(to); f != nil && f.depth.shallow(e.env.Now()) {
+		return f.depth.longest, true
+	}
+	return e.depth.longest, e.depth.shallow(e.env.Now())
 }
 
 // followClaim takes what a peer's own trains have found of its downlink.

@@ -322,3 +322,29 @@ func TestAReportNamesWhatIsMissingAndNotWhatWasOvertaken(t *testing.T) {
 		t.Errorf("it was told twice: %v", again)
 	}
 }
+
+func TestANewlyConfiguredRateEndsARememberedCeiling(t *testing.T) {
+	r := settled(0, pipe{mbit: 200, queue: 1 << 20}, policer)
+	r.saturate(3 * time.Second)
+	for mbit, limited := range map[float64]bool{200: true, 500: false} {
+		if up, _ := New(Config{Env: r.clock.Env, Remembered: r.Remember(), UpMbit: mbit}).Rates(); up < mbit*wire.Mbit != limited {
+			t.Errorf("told %v Mbit/s, it starts at %.0f", mbit, up/wire.Mbit)
+		}
+	}
+}
+
+func TestAFullUplinkFindsItsRecoveryThoughTrainsHaveSpentTheirAllowance(t *testing.T) {
+	seeds(t, "from 1 Mbit", func(t *testing.T, seed byte) {
+		r := newRig(seed, 0, gigabit)
+		r.contacts, r.receivers = r.contacts[:3], r.contacts[:3] // too few for a fan
+		r.up = pipe{mbit: 1, queue: 64_000}
+		r.run(2 * time.Minute)
+		for r.Estimator.up.afford(r.clock.Now(), shortTrain) {
+			continue
+		}
+		r.up = pipe{mbit: 100, queue: 1 << 20}
+		if r.saturate(9 * time.Second); r.mbits()[0] < 50 {
+			t.Errorf("seed %d: %v Mbit/s", seed, r.mbits())
+		}
+	})
+}

@@ -89,11 +89,13 @@ func (d *direction) find(via *peer.Peer, id uint16) int {
 	return slices.IndexFunc(d.awaited, func(t sentTrain) bool { return t.via == via && t.id == id })
 }
 
-// afford charges a train. Only a short one may use the reserve.
+// afford charges a train. Only a short one may use the reserve, and only a hopeful one its second half.
 func (d *direction) afford(now env.Time, count int) bool {
 	burst := float64(trainBurst)
 	if count > shortTrain {
 		burst -= trainReserve
+	} else if !d.hopeful {
+		burst -= trainReserve / 2
 	}
 	return d.spent.Take(now, float64(count*fullDatagram), trainRate, burst)
 }
@@ -106,6 +108,7 @@ func (e *Estimator) measured(d *direction, via *peer.Peer, id uint16, b bounds) 
 			b.upper = unbounded.upper
 		}
 		before := d.rate
+		d.hopeful = b.lower > tolerance*before
 		e.schedule(d, d.bound(b, via))
 		d.followTrains(before, d.rate)
 		if d == &e.up && alike(b.upper, d.rate) {
@@ -158,17 +161,22 @@ func (s *stretch) add(now env.Time, bytes int, rate float64, least time.Duration
 	return true
 }
 
-// onFull brings the next train forward, unless fewer than keep bytes would be left to measure a fall.
+// onFull brings the next train forward, unless fewer than keep bytes would be left to measure a fall. The data of two such
+// times then pays for a short one, or a spent allowance would keep a recovered link slow.
 func (e *Estimator) onFull(d *direction, keep float64) {
-	if d.spent.Take(e.env.Now(), 0, trainRate, trainBurst-keep) {
-		e.measureSoon(d)
+	if !d.spent.Take(e.env.Now(), 0, trainRate, trainBurst-keep) {
+		if d.halfPaid = !d.halfPaid; d.halfPaid {
+			return
+		}
+		d.spent.Refund(shortTrain * fullDatagram)
 	}
+	e.measureSoon(d)
 }
 
 // measureSoon brings the next train forward, if it could find a faster link.
 func (e *Estimator) measureSoon(d *direction) {
 	if e.table != nil && !d.pending && d.rate*tolerance < d.limit {
-		d.fullUntil = e.env.Now() + fullFor
+		d.fullUntil, d.hopeful = e.env.Now()+fullFor, true
 		d.pause = max(d.pause/3, firstPause) // an extra train does not lengthen the pause
 		d.timer.Within(followUpGap)
 	}

@@ -9,7 +9,7 @@ import (
 
 const (
 	// A rate is claimed anew when it is off by a factor of materialChange. Each time costs a ping to
-	// hundreds of peers, hence the limit.
+	// hundreds of peers, hence the limit. A rise does not wait for it: peers withhold what a claim has no room for.
 	materialChange                    = 1.4
 	revisionsPerSecond, revisionBurst = 1.0 / 15, 4
 )
@@ -67,8 +67,11 @@ func (o *Overlay) reviseRates() {
 	differs := func(a, b uint32) bool { return float64(max(a, b)) > materialChange*float64(min(a, b)) }
 	upRate, downRate := o.transport.uplink.Rates()
 	up, down, told := kbit(upRate), kbit(downRate), &o.claims
-	if (differs(up, told.UpKbit) || differs(down, told.DownKbit)) &&
-		told.revisions.Take(o.env.Now(), 1, revisionsPerSecond, revisionBurst) {
+	changed := func() bool { return differs(up, told.UpKbit) || differs(down, told.DownKbit) }
+	if changed() && !told.revisions.Take(o.env.Now(), 1, revisionsPerSecond, revisionBurst) {
+		up, down = max(up, told.UpKbit), max(down, told.DownKbit)
+	}
+	if changed() {
 		told.UpKbit, told.DownKbit = up, down
 		o.tellKeepers()
 		o.replan()

@@ -35,6 +35,13 @@ func (s *Scheduler) FlowRate(to *peer.Peer) float64 {
 	return s.Feedback.FlowRate(to)
 }
 
+func (s *Scheduler) shortTurn(to *peer.Peer) (datagrams int, ok bool) {
+	if s.Feedback == nil {
+		return 0, false
+	}
+	return s.Feedback.ShortTurn(to)
+}
+
 // chargeFlow notes bytes that have left for a peer. What a flow owes ends with its limit.
 func (s *Scheduler) chargeFlow(to *peer.Peer, bytes int) {
 	if rate := s.FlowRate(to); !math.IsInf(rate, 1) {
@@ -47,10 +54,13 @@ func (s *Scheduler) chargeFlow(to *peer.Peer, bytes int) {
 }
 
 // holdForFlow takes a run of block data whose peer's flow has no room yet, and reports whether it did.
-// Votes and streams have their own control for each peer.
+// Votes and streams have their own control for each peer, but that of votes is too coarse for a shallow path.
 func (s *Scheduler) holdForFlow(w *waiting) bool {
 	f := s.flows.of.Find(w.To)
-	if f == nil || f.clearAt <= s.Env.Now() || w.Class == wire.Control || w.Class == wire.Votes || w.Class == wire.Streams {
+	if f == nil || f.clearAt <= s.Env.Now() || w.Class == wire.Control || w.Class == wire.Streams {
+		return false
+	}
+	if _, shallow := s.shortTurn(w.To); w.Class == wire.Votes && !shallow {
 		return false
 	}
 	if Duration(f.held[w.lane()], s.FlowRate(w.To)) > longestFlowWait {

@@ -81,8 +81,9 @@ type limitedFlow struct {
 func (limitedFlow) Append(piggybacks []wire.Message, _ *peer.Peer, _ wire.Class, _ int) []wire.Message {
 	return piggybacks
 }
-func (limitedFlow) Left(uplink.Turn)              {}
-func (limitedFlow) Congestion() uplink.Congestion { return uplink.Congestion{} }
+func (limitedFlow) Left(uplink.Turn)                 {}
+func (limitedFlow) Congestion() uplink.Congestion    { return uplink.Congestion{} }
+func (limitedFlow) ShortTurn(*peer.Peer) (int, bool) { return 0, false }
 func (l limitedFlow) FlowRate(to *peer.Peer) float64 {
 	if to == l.to {
 		return l.rate

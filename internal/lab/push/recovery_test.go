@@ -1,0 +1,131 @@
+package push
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+)
+
+const promised = 10 * time.Second
+
+// lan is near nodes on gigabit links that they are not told of. One of them produces and votes at the reference load.
+type lan struct {
+	*faults.Trial
+	producer, other int
+}
+
+func newLAN(t *testing.T, nodes, seed int, settings ...string) lan {
+	t.Helper()
+	usual := []string{fmt.Sprint("seed=", seed), "blocks.producers=1", "votes.rate=500", "votes.voters=0.01", "drain=11s"}
+	l := lan{Trial: trial(t, nodes, true, append(usual, settings...)...)}
+	p := l.Plan
+	p.Classes = []scenario.Link{{UpMbit: 1000, DownMbit: 1000, AccessMs: 0.1, QueueMs: 50, MTU: scenario.MaxMTU}}
+	for i := range p.Nodes {
+		n := &p.Nodes[i]
+		n.UpMbit, n.DownMbit, n.Place, n.Voter = 0, 0, link.Place{}, n.Producer
+	}
+	l.producer = p.Slots[0].Producer
+	l.other = (l.producer + 1) % nodes
+	return l
+}
+
+// ownLink gives a node a class of its own, to be changed.
+func (l lan) ownLink(node int) *scenario.Link {
+	p := l.Plan
+	p.Nodes[node].Class, p.Classes = len(p.Classes), append(p.Classes, p.Classes[0])
+	return &p.Classes[p.Nodes[node].Class]
+}
+
+// wantPromisesFrom runs the network, and holds all that is published or cast from a time on to the promises, with no excuse.
+func (l lan) wantPromisesFrom(t *testing.T, from time.Duration) {
+	t.Helper()
+	nodes := run(t, l.Trial).Record.Nodes
+	source := nodes[l.producer]
+	if len(source.Publishes) == 0 || source.Publishes[len(source.Publishes)-1].At < from {
+		t.Fatal("nothing was published")
+	}
+	for _, n := range nodes {
+		var worst time.Duration
+		for _, p := range source.Publishes {
+			switch i := slices.IndexFunc(n.Saves, func(s record.Save) bool { return s.Block == p.Answer }); {
+			case i < 0:
+				t.Fatalf("node %d never got the block of %v", n.Index, p.At)
+			case p.At >= from:
+				worst = max(worst, n.Saves[i].At-p.At)
+			}
+		}
+		cast, got := 0, 0
+		for vote := range l.Plan.Schedule().Of(l.producer) {
+			if vote.At >= from {
+				if cast++; n.Votes.Got.Has(vote.ID) {
+					got++
+				}
+			}
+		}
+		t.Logf("node %d got %d of %d votes, and its slowest block took %v", n.Index, got, cast, worst)
+		if worst > promised || cast == 0 || 100*got < 99*cast {
+			t.Fail()
+		}
+	}
+}
+
+func TestAPolicerWhoseBurstIsUnderAStripeBreaksNoPromise(t *testing.T) {
+	for _, c := range []struct {
+		down       bool
+		pps, burst float64
+	}{{true, 10_000, 5}, {true, 10_000, 10}, {true, 10_000, 14}, {false, 5000, 5}, {false, 5000, 10}} {
+		for seed, nodes := range []int{4, 20} {
+			t.Run(fmt.Sprintf("%+v,nodes=%d", c, nodes), func(t *testing.T) {
+				t.Parallel()
+				l, policer := newLAN(t, nodes, seed+1, "duration=75s"), scenario.Limits{PolicerPPS: c.pps, PolicerBurst: c.burst}
+				if c.down {
+					l.ownLink(l.other).Down = policer
+				} else {
+					l.ownLink(l.producer).Limits = policer
+				}
+				l.wantPromisesFrom(t, 0)
+			})
+		}
+	}
+}
+
+// Each fault comes five times, which uses up the allowances for trains and claims. The load runs throughout.
+func TestThePromisesHoldAgainTenSecondsAfterALinkFaultEnds(t *testing.T) {
+	all, third := 1.0, 0.33
+	for name, c := range map[string]struct {
+		link.Conditions
+		brief, last time.Duration
+	}{
+		"brief outage": {link.Conditions{Loss: &all}, 800 * time.Millisecond, 800 * time.Millisecond},
+		"outage":       {link.Conditions{Loss: &all}, 3 * time.Second, 15 * time.Second},
+		"loss":         {link.Conditions{Loss: &third}, 6 * time.Second, 29 * time.Second},
+		"disorder":     {link.Conditions{Reorder: third, Duplicate: third}, 6 * time.Second, 29 * time.Second},
+		"uplink":       {link.Conditions{UpMbit: 1}, 6 * time.Second, 29 * time.Second},
+		"long uplink":  {link.Conditions{UpMbit: 2}, 6 * time.Second, 2 * time.Minute},
+		"downlink":     {link.Conditions{DownMbit: 2}, 6 * time.Second, 29 * time.Second},
+	} {
+		for seed := range 4 {
+			t.Run(fmt.Sprint(name, ",seed=", seed), func(t *testing.T) {
+				t.Parallel()
+				if seed > 1 {
+					costly(t)
+				}
+				const apart = 12 * time.Second
+				end := 4*apart + c.last
+				l := newLAN(t, 4, seed, fmt.Sprint("duration=", end+3*promised))
+				node := []int{l.producer, l.other}[seed%2]
+				for i, lasts := range []time.Duration{c.brief, c.brief, c.brief, c.brief, c.last} {
+					l.Plan.Faults = append(l.Plan.Faults, plan.Fault{Kind: scenario.Degrade, At: time.Duration(i) * apart, For: lasts, Nodes: []int{node}, Link: c.Conditions})
+				}
+				l.wantPromisesFrom(t, end+promised)
+			})
+		}
+	}
+}

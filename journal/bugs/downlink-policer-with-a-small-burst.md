@@ -33,4 +33,4 @@ A shallow flow takes more system calls. These runs are simulated, with `--nodes 
 | `bad-links` | 0.43, 0.43 | 1.37, 1.37 |
 | `policed-receivers` | 1.03, 1.00 | 1.80, 1.67 |
 
-With these changes the open schedule `72000645f` no longer fails, and `72000930f` ceased to at about the same time. The timing has moved, and their causes are not fixed.
+With these changes the open schedule `72000645f` no longer fails, and `72000930f` and `35044a` ceased to at about the same time. The timing has moved, and their causes are not fixed.

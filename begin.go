@@ -45,6 +45,7 @@ func (n *Node) Begin(ctx context.Context, d Draft) (*DraftWriter, error) {
 	if !d.NoCopy {
 		d.Body, d.NoCopy = slices.Clone(d.Body), true
 	}
+	d.Known = slices.Clone(d.Known)
 	w := &DraftWriter{node: n, ctx: ctx, draft: d, hash: sha256.New()}
 	w.hash.Write(d.Body)
 	w.written.Store(&d.Body)

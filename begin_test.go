@@ -112,3 +112,13 @@ func TestBeginRefusesAtOnceWhatCannotBePublished(t *testing.T) {
 	wantError(t, err, larkcast.ErrInvalid)
 	sealed(t, begun(t, m, larkcast.Draft{}, []byte("body")))
 }
+
+func TestBeginKeepsItsOwnCopyOfTheSpans(t *testing.T) {
+	t.Parallel()
+	known := []larkcast.Span{{Offset: 0, Length: 3, ID: larkcast.Hash{1}}}
+	w := begun(t, nodetest.Running(t, 1)[0], larkcast.Draft{Body: []byte("one"), Known: known}, []byte("two"))
+	clear(known)
+	if id := sealed(t, w); id.Seq != 1 {
+		t.Errorf("the block is number %d", id.Seq)
+	}
+}

@@ -3,7 +3,6 @@ package serve_test
 import (
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -23,15 +22,9 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 var must = nodetest.Must
 
-func freeAddress(t *testing.T) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, errors.Join(err, l.Close()))
-	return l.Addr().String()
-}
-
 func TestAnEmbeddedNodeServesTheAPIAndMetrics(t *testing.T) {
 	m, ctx := nodetest.Running(t, 1)[0], nodetest.Context(t)
-	config := serve.Config{API: freeAddress(t), Metrics: freeAddress(t)}
+	config := serve.Config{API: nodetest.Address(t), Metrics: nodetest.Address(t)}
 	server, err := serve.Start(m.Node, config)
 	must(t, err)
 	if _, err := serve.Start(m.Node, serve.Config{}); !errors.Is(err, larkcast.ErrInvalid) {

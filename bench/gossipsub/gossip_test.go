@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"net"
 	"net/netip"
 	"strings"
 	"testing"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/clock"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -36,12 +36,9 @@ func await(ctx context.Context, t *testing.T, what string, done func() bool) {
 	}
 }
 
-// freeAddresses are on loopback, and hold their ports until all are chosen.
-func freeAddresses(count int) (all []netip.AddrPort) {
+func freeAddresses(t *testing.T, count int) (all []netip.AddrPort) {
 	for range count {
-		l := must(net.Listen("tcp", "127.0.0.1:0"))
-		defer l.Close()
-		all = append(all, netip.MustParseAddrPort(l.Addr().String()))
+		all = append(all, netip.MustParseAddrPort(nodetest.Address(t)))
 	}
 	return all
 }
@@ -59,7 +56,7 @@ func TestGossipsubOnLoopbackSatisfiesTheChecker(t *testing.T) {
 				t.Fatal(err)
 			}
 			// Flooding needs no mesh, so the test need not wait for one.
-			tuning, addresses := must(parseSettings(changes+",flood=true")), freeAddresses(len(p.Nodes))
+			tuning, addresses := must(parseSettings(changes+",flood=true")), freeAddresses(t, len(p.Nodes))
 			r := &record.Record{Mode: record.Real, Strategy: gossipName, Scenario: s, Hosts: []record.Host{{}}}
 			members, nodes, started := make([]*member, len(p.Nodes)), make([]node, len(p.Nodes)), make(chan error)
 			common := clock.New(time.Now())

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -17,20 +18,22 @@ import (
 
 // Sidecar is the flags by which a node calls its application.
 type Sidecar struct {
-	JudgeBlocks   string `env:"LARKCAST_JUDGE_BLOCKS" toml:"judge_blocks" placeholder:"ADDRESS" help:"Ask the application at unix:PATH, or a loopback IP:PORT, about each block before it is relayed."`
+	JudgeBlocks   string `env:"LARKCAST_JUDGE_BLOCKS" toml:"judge_blocks" placeholder:"ADDRESS" help:"Ask the application at unix:PATH about each block before it is relayed."`
 	JudgeVotes    string `env:"LARKCAST_JUDGE_VOTES" toml:"judge_votes" placeholder:"ADDRESS" help:"Likewise about each vote."`
 	JudgeUnsealed bool   `env:"LARKCAST_JUDGE_UNSEALED" toml:"judge_unsealed" help:"Ask the judge of blocks about those that are still being built too, with size 0. Without it, a node with that judge gains nothing from a streamed publish."`
 	JudgeParallel int    `env:"LARKCAST_JUDGE_PARALLEL" toml:"judge_parallel" placeholder:"N" help:"The most requests at once to each judge: 16 by default, and up to 64."`
 
-	Signer     string         `env:"LARKCAST_SIGNER" toml:"signer" placeholder:"ADDRESS" help:"Have blocks and votes signed by the program at unix:PATH, or a loopback IP:PORT."`
+	Signer     string         `env:"LARKCAST_SIGNER" toml:"signer" placeholder:"ADDRESS" help:"Have blocks and votes signed by the program at unix:PATH."`
 	SignerKeys []larkcast.Key `env:"LARKCAST_SIGNER_KEYS" toml:"signer_keys" placeholder:"KEY" help:"The public keys that the signer holds. Repeatable."`
 	Guards     string         `env:"LARKCAST_GUARDS" toml:"guards" type:"path" placeholder:"DIR" help:"The folder in which create-guard has made a record for each of those keys."`
 
 	Services []string `env:"LARKCAST_SERVICES" toml:"services" placeholder:"NAME" help:"Offer these services to other nodes. Repeatable."`
-	Serve    string   `env:"LARKCAST_SERVE" toml:"serve" placeholder:"ADDRESS" help:"Have their requests answered by the program at unix:PATH, or a loopback IP:PORT."`
+	Serve    string   `env:"LARKCAST_SERVE" toml:"serve" placeholder:"ADDRESS" help:"Have their requests answered by the program at unix:PATH."`
 
 	Topics      []string `env:"LARKCAST_TOPICS" toml:"topics" placeholder:"NAME" help:"Subscribe to these topics. Repeatable."`
-	JudgeTopics string   `env:"LARKCAST_JUDGE_TOPICS" toml:"judge_topics" placeholder:"ADDRESS" help:"Ask the application at unix:PATH, or a loopback IP:PORT, about each of their messages before it is passed on."`
+	JudgeTopics string   `env:"LARKCAST_JUDGE_TOPICS" toml:"judge_topics" placeholder:"ADDRESS" help:"Ask the application at unix:PATH about each of their messages before it is passed on."`
+
+	TrustLocalUsers bool `env:"LARKCAST_TRUST_LOCAL_USERS" toml:"trust_local_users" help:"Take a loopback IP:PORT for those addresses too. Any user of this machine can then have the signer sign, or pose as your program."`
 }
 
 // configure gives a node its judges, signers, services and topics, and returns the most connections that they open.
@@ -43,8 +46,12 @@ func (s *Sidecar) configure(d *daemon.Config) (connections int, err error) {
 			return nil
 		}
 		application, wrong := callback.At(address, most)
+		if wrong == nil && !s.TrustLocalUsers && !strings.HasPrefix(address, callback.UnixPrefix) {
+			wrong = fmt.Errorf("any user of this machine can call %s, or listen there: give unix:PATH, or set trust_local_users", address)
+		}
 		if wrong != nil {
 			err = fmt.Errorf("%s: %w", setting, wrong)
+			return nil
 		}
 		connections += most
 		return application

@@ -177,6 +177,9 @@ func TestWrongSidecarSettingsAreRefused(t *testing.T) {
 		"--judge-votes unix:a --judge-parallel=-1":        "judge_parallel is -1",
 		"--signer unix:a --signer-keys " + key:            "give all three",
 		"--signer unix:a --guards g --signer-keys " + key: "larkcast create-guard",
+
+		"--signer 127.0.0.1:1 --guards g --signer-keys " + key:                     "trust_local_users",
+		"--trust-local-users --signer 127.0.0.1:1 --guards g --signer-keys " + key: "larkcast create-guard",
 	} {
 		arguments := []string{"node", "--data", config.DataDir, "--network", config.NetworkFile, "--listen", config.Listen, "--no-port-mapping"}
 		out, err := exec.CommandContext(nodetest.Context(t), "larkcast", append(arguments, strings.Fields(flags)...)...).CombinedOutput()

@@ -16,6 +16,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 )
@@ -33,7 +34,7 @@ func TestRunRefusesWhatItCannotDo(t *testing.T) {
 	t.Parallel()
 	plain := writeScenario(t, smallBlocks)
 	span := func(hosts, index, start string) []string {
-		return []string{plain, "--hosts", hosts, "--index", index, "--start", start, "--base-port", fmt.Sprint(freeBasePort(t)), "--out", t.TempDir()}
+		return []string{plain, "--hosts", hosts, "--index", index, "--start", start, "--base-port", fmt.Sprint(nodetest.Port(t)), "--out", t.TempDir()}
 	}
 	for want, args := range map[string][]string{
 		"larklab sim":            {writeScenario(t, smallBlocks+`event = [{at = "1s", do = "power_loss", share = 0.2}]`)},
@@ -53,18 +54,6 @@ func TestRunRefusesWhatItCannotDo(t *testing.T) {
 			t.Errorf("%v said %q, want %q and nothing left behind", args, &lab.stderr, want)
 		}
 	}
-}
-
-// freeBasePort returns a port below the range that the kernel hands out, free as far as can be told.
-func freeBasePort(t *testing.T) int {
-	for port := 10000 + os.Getpid()%300*20; port < 16384; port += 20 {
-		if conn, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", port)); err == nil {
-			t.Cleanup(func() { conn.Close() }) // it guards the ports above it from the other tests
-			return port + 1
-		}
-	}
-	t.Fatal("no port is free")
-	return 0
 }
 
 // await polls, since another process gives no other sign. The test's own time limit ends a wait in vain.
@@ -209,7 +198,7 @@ func TestRunOnFourMachinesOfWhichOneIsMissingAndOneCrashes(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs several loopback addresses")
 	}
-	file, scratch, out, port := writeScenario(t, smallBlocks), shortTempDir(t), t.TempDir(), freeBasePort(t)
+	file, scratch, out, port := writeScenario(t, smallBlocks), shortTempDir(t), t.TempDir(), nodetest.Port(t)
 	machine := func(index int, start time.Time) *program {
 		return newProgram(t, "run", file, "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4", "--index", fmt.Sprint(index),
 			"--start", start.Format(time.RFC3339Nano), "--settle", "5s", "--base-port", fmt.Sprint(port),

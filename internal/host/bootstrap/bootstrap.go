@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// patience bounds one round of lookups, and so the delay of a node's start.
-	patience = 2 * time.Second
+	// firstPatience bounds the first round of lookups, and so the delay of a node's start.
+	firstPatience = 2 * time.Second
+	// patience bounds the others. A resolver tries each of three name servers twice, for 5 s.
+	patience = 30 * time.Second
 	// refresh is how often good names are looked up again, in case they have moved.
 	refresh = 10 * time.Minute
 )
@@ -44,7 +46,11 @@ type Resolver struct {
 // the error, and stands for what it did before.
 func (r *Resolver) Resolve(ctx context.Context, names []string) ([]chain.BootstrapName, error) {
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	limit := patience
+	if r.resolved.IsZero() {
+		limit = firstPatience
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	found, errs := make([][]netip.AddrPort, len(names)), make([]error, len(names))
 	var lookups sync.WaitGroup

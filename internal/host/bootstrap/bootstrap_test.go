@@ -55,3 +55,21 @@ func interfaces(ips ...string) func() ([]net.Addr, error) {
 		return all, nil
 	}
 }
+
+func TestDeadNameServersDelayNoStartAndStopNoLaterRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := Resolver{Interfaces: interfaces(), Lookup: func(ctx context.Context, _, _ string) ([]netip.Addr, error) {
+			select {
+			case <-time.After(10*time.Second + time.Millisecond): // the third server answers
+				return []netip.Addr{netip.MustParseAddr("192.0.2.1")}, nil
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}}
+		for round, fails := range []bool{true, false} {
+			if _, err := r.Resolve(t.Context(), []string{"seed:1"}); (err != nil) != fails {
+				t.Errorf("round %d gave %v", round, err)
+			}
+		}
+	})
+}

@@ -1,31 +1,58 @@
 package nodetest
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"testing"
 )
 
-// The kernel hands out no port of this range by itself.
-const firstPort, ports = 10_000, 10_000
+// Tests get their ports in lots, from a range below both the kernel's own and that of the labs, which begins at EndPort.
+// They keep each other off a lot by holding its first port.
+const (
+	EndPort = 16384
+	// LotSize is how many ports a test can use, from the one that [Port] returns.
+	LotSize = 7
+	lots    = 1000
+)
 
-// Address returns a UDP address on loopback that stays the test's while no node has it open. One that the kernel
-// had chosen could go to any other process during a restart. Tests keep each other off it by holding its TCP port.
-func Address(t testing.TB) string {
+// Port returns the first of some UDP and TCP ports on loopback that stay the test's while nothing has them open.
+// One that the kernel had chosen could go to any other process meanwhile.
+func Port(t testing.TB) int {
 	t.Helper()
-	for range 100 {
-		address := fmt.Sprint("127.0.0.1:", firstPort+rand.IntN(ports))
-		claim, err := net.Listen("tcp", address)
+	for _, lot := range rand.Perm(lots) {
+		guard := EndPort - (lot+1)*(LotSize+1)
+		claim, err := net.Listen("tcp", loopback(guard))
 		if err != nil {
 			continue
 		}
 		t.Cleanup(func() { Must(t, claim.Close()) })
-		if probe, err := net.ListenPacket("udp", address); err == nil {
-			Must(t, probe.Close())
-			return address
+		if probe(guard+1) == nil {
+			return guard + 1
 		}
 	}
 	t.Fatal("no port is free")
-	return ""
+	return 0
+}
+
+// Address returns the address of such a port.
+func Address(t testing.TB) string { return loopback(Port(t)) }
+
+func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
+
+// probe finds the ports of programs that are no tests.
+func probe(first int) error {
+	for port := first; port < first+LotSize; port++ {
+		udp, err := net.ListenPacket("udp", loopback(port))
+		if err != nil {
+			return err
+		}
+		tcp, err := net.Listen("tcp", loopback(port))
+		if err = errors.Join(err, udp.Close()); err != nil {
+			return err
+		}
+		tcp.Close()
+	}
+	return nil
 }

@@ -25,6 +25,9 @@ const (
 	maxAnswer = 64 << 10
 	// idleFor is how long an unused connection is kept.
 	idleFor = time.Minute
+	// dialPatience ends a dial, which outlives its request and holds a connection's place.
+	// Towards a full listen queue, the kernel would try again at pauses of up to a minute.
+	dialPatience = 2 * time.Second
 )
 
 // Application is a server on this machine.
@@ -56,7 +59,7 @@ func dialerOf(address string) (func(context.Context) (net.Conn, error), error) {
 		return nil, fmt.Errorf("%q is no local address: give unix:PATH, or a loopback IP:PORT such as 127.0.0.1:7403", address)
 	}
 	return func(ctx context.Context) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", addr.String())
+		return (&net.Dialer{Timeout: dialPatience}).DialContext(ctx, "tcp", addr.String())
 	}, nil
 }
 

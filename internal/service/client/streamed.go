@@ -14,6 +14,10 @@ import (
 	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
 
+// stallPatience is how long a streamed block may stand still, whether for its source or for the node. Then it is sent
+// whole at its end. The node would soon refuse it as cut short.
+const stallPatience = httpapi.StallLimit * 3 / 4
+
 // PublishStream is PublishDraft for a block that is sent while source yields it, in place of d.Body. The end of source
 // seals it, and wait counts from then. An error from source abandons it. If the node refuses the block sooner,
 // the call returns while a Read of source may still be waiting.
@@ -33,7 +37,12 @@ func (c *Client) PublishStream(ctx context.Context, d larkcast.Draft, source io.
 		sent, pipe = io.Pipe()
 	)
 	go func() {
-		body, broken = relay(ctx, source, pipe)
+		stalled := time.AfterFunc(stallPatience, func() { giveUp(context.DeadlineExceeded) })
+		body, broken = relay(ctx, source, func(piece []byte) {
+			_, _ = pipe.Write(piece)
+			stalled.Reset(stallPatience)
+		})
+		stalled.Stop()
 		deadline = time.Now().Add(wait)
 		close(ended)
 		pipe.CloseWithError(broken)
@@ -65,15 +74,15 @@ func (c *Client) PublishStream(ctx context.Context, d larkcast.Draft, source io.
 	return c.retry(ctx, d, deadline, id, err)
 }
 
-// relay returns all of source, which it passes on for as long as to takes it. A retry needs the rest.
-func relay(ctx context.Context, source io.Reader, to io.Writer) ([]byte, error) {
+// relay returns all of source, which a retry needs, and passes it on as it comes.
+func relay(ctx context.Context, source io.Reader, pass func([]byte)) ([]byte, error) {
 	var body bytes.Buffer
 	for piece := make([]byte, 256<<10); ctx.Err() == nil; {
 		n, err := source.Read(piece)
 		if body.Len()+n > larkcast.MaxBlockSize {
 			return nil, fmt.Errorf("%w: a block holds at most %d bytes", larkcast.ErrTooLarge, larkcast.MaxBlockSize)
 		}
-		_, _ = to.Write(piece[:n])
+		pass(piece[:n])
 		body.Write(piece[:n])
 		if errors.Is(err, io.EOF) {
 			return body.Bytes(), nil

@@ -1,15 +1,21 @@
 package client
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
+	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
 
 // pause is a reader that calls a function, and ends.
@@ -59,4 +65,45 @@ func TestARefusalDoesNotWaitForTheSource(t *testing.T) {
 			t.Errorf("got %v, want %v", err, want)
 		}
 	}
+}
+
+// impatientNode confirms a whole block, with its size for a number. A streamed one it refuses for a stall, or leaves unread.
+type impatientNode struct{ frozen bool }
+
+func (n impatientNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	if !r.URL.Query().Has("stream") {
+		size, err := io.Copy(io.Discard, r.Body)
+		fmt.Fprintf(answer, `{"seq": %d}`, size)
+		return answer.Result(), err
+	}
+	var refusal <-chan time.Time
+	if !n.frozen {
+		go func() { _, _ = io.Copy(io.Discard, r.Body) }()
+		refusal = time.After(httpapi.StallLimit)
+	}
+	select {
+	case <-refusal:
+		answer.Header().Set("Content-Type", "application/json")
+		answer.WriteHeader(http.StatusBadRequest)
+		fmt.Fprint(answer, `{"code": "invalid", "error": "the block was cut short"}`)
+		return answer.Result(), nil
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	}
+}
+
+func TestAStreamedBlockThatStandsStillIsSentWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, frozen := range []bool{false, true} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			source := io.MultiReader(strings.NewReader("one"), pause(func() { time.Sleep(time.Minute) }), strings.NewReader("two"))
+			c := &Client{http.Client{Transport: impatientNode{frozen}}}
+			if id, err := c.PublishStream(ctx, larkcast.Draft{}, source, time.Second); err != nil || id.Seq != 6 {
+				t.Errorf("with frozen %v, %d bytes were published: %v", frozen, id.Seq, err)
+			}
+			cancel()
+			time.Sleep(time.Hour) // until the source has ended
+		}
+	})
 }

@@ -58,7 +58,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer queue.Flush()
 	c.Node.Logger = slog.New(queue)
 	relaxTimers()
-	limitMemory(c.Memory)
+	limitMemory(c.Memory, 0)
 	governor := newGovernor(c.Processors)
 	log := c.Node.Logger
 	file := watchNetworkFile(c.Node.NetworkFile, log)
@@ -100,7 +100,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		case now := <-watch.C:
 			status, _ := node.Status() // it fails only once the node has stopped
 			governor.adjust(now, CPUTime(), status.Votes.Starved)
-			limitMemory(c.Memory)
+			limitMemory(c.Memory, status.Pool.Bytes)
 			file.poll()
 		}
 	}

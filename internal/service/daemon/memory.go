@@ -11,7 +11,8 @@ const Memory = 400 << 20
 // limitMemory has the collector run early enough to keep the process within least bytes. Left alone, it lets garbage
 // grow as large as what is in use. A node that needs more than that, as for blocks of 16 MiB, gets a quarter on
 // top of its need, so that it does not collect all the time. With 0 it does nothing.
-func limitMemory(least int64) {
+// The bytes in the pool of transactions get only an eighth on top for garbage.
+func limitMemory(least, pool int64) {
 	if least == 0 {
 		return
 	}
@@ -19,6 +20,9 @@ func limitMemory(least int64) {
 	metrics.Read(used)
 	need := int64(used[0].Value.Uint64() + used[1].Value.Uint64())
 	debug.SetMemoryLimit(memoryLimit(least, need))
+	if pool > 0 && need > 0 {
+		debug.SetGCPercent(int(100 * (need - min(need, pool)*7/8) / need))
+	}
 }
 
 // memoryLimit returns the runtime's limit for need bytes in use. While those fit in least, garbage

@@ -3,6 +3,7 @@ package daemon
 import (
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"testing"
 )
 
@@ -11,7 +12,7 @@ func TestTheLimitOnMemoryRisesOnlyWithWhatIsInUse(t *testing.T) {
 	const least = 64 << 20
 	limit := func() int64 {
 		runtime.GC()
-		limitMemory(least)
+		limitMemory(least, 0)
 		return debug.SetMemoryLimit(-1)
 	}
 	held := make([]byte, 2*least)
@@ -31,4 +32,19 @@ func TestGarbageAloneTakesNoNodeOverItsStatedMemory(t *testing.T) {
 			t.Fatalf("with %d MiB in use, the limit is %d MiB", need>>20, limit>>20)
 		}
 	}
+}
+
+func TestAPoolDoesNotDrawItsOwnSizeInGarbage(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	const size = 128 << 20
+	pool := make([]byte, size)
+	runtime.GC()
+	limitMemory(Memory, size)
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(heap)
+	if live, goal := heap[0].Value.Uint64(), heap[1].Value.Uint64(); goal > 2*(live-size)+size*5/4 {
+		t.Errorf("with %d MiB in use, the heap may grow to %d", live>>20, goal>>20)
+	}
+	runtime.KeepAlive(pool)
 }

@@ -46,7 +46,7 @@ func send(w http.ResponseWriter, status int, kind string, size int, body io.Read
 		if err != nil {
 			return
 		}
-		_ = control.SetWriteDeadline(time.Now().Add(stallLimit))
+		_ = control.SetWriteDeadline(time.Now().Add(StallLimit))
 		if _, err := w.Write(piece[:n]); err != nil {
 			return
 		}

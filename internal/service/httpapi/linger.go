@@ -30,10 +30,15 @@ func lingering(r *http.Request) (context.Context, context.CancelFunc) {
 	}
 }
 
+// endedBy reports whether a call failed because ctx ended. A signer's own context gives the same errors.
+func endedBy(ctx context.Context, err error) bool {
+	return ctx.Err() != nil && errors.Is(err, ctx.Err())
+}
+
 // interruption returns the answer to a call that a lingering context has ended, and else err. A client that has hung up
 // gets none, since nobody knows yet what becomes of its request.
 func interruption(client context.Context, err error) error {
-	if !errors.Is(err, context.Canceled) {
+	if !endedBy(client, err) {
 		return err
 	}
 	if errors.Is(context.Cause(client), errHungUp) {

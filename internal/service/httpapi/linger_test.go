@@ -55,3 +55,29 @@ func TestAVoteIsNotCastOnceItsClientHasClosedTheRequest(t *testing.T) {
 	must(t, c.(*net.TCPConn).CloseWrite())
 	answerOn(t, c, http.StatusTooManyRequests)
 }
+
+type failingSigner struct {
+	ed25519.PrivateKey
+	err error
+}
+
+func (s failingSigner) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) { return nil, s.err }
+
+func TestASignersOwnTimeoutIsBlamedOnTheSigner(t *testing.T) {
+	t.Parallel()
+	for _, cause := range []error{context.DeadlineExceeded, context.Canceled} {
+		network := nodetest.New(t, 1)
+		signer := failingSigner{network.ListProducers(1)[0], cause}
+		key := larkcast.Key(signer.Public().(ed25519.PublicKey))
+		network.Members[0].Config.Signers, network.Network.Voters = []crypto.Signer{signer}, []larkcast.Key{key}
+		network.Write()
+		c := newCaller(t, network.StartAll()[0])
+		c.refused("POST /v1/blocks?producer="+key.String(), "one", 503, "signer_failed")
+		c.refused("POST /v1/votes?voter="+key.String(), "aye", 503, "signer_failed")
+	}
+}
+
+func TestTheLongestWaitIsNoTimeout(t *testing.T) {
+	t.Parallel()
+	equal(t, newCaller(t, nodetest.Running(t, 1)[0]).json("POST /v1/blocks?wait=2562047h47m16s", "one", 200)["seq"], 1)
+}

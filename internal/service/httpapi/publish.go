@@ -89,7 +89,7 @@ func (a api) publish(w http.ResponseWriter, r *http.Request) error {
 	publication, err := submit(saving)
 	r.Body.Close() // waiting for the confirmation takes no memory
 	switch {
-	case errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, larkcast.ErrBusy):
+	case endedBy(saving, err) && client.Err() == nil && !errors.Is(err, larkcast.ErrBusy):
 		return &Problem{Code: "unavailable", Message: "the disk has not saved the block yet, and still may: repeat the request to find out"}
 	case err != nil:
 		return interruption(client, err)

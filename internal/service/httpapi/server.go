@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 )
@@ -27,10 +28,10 @@ func Serve(server *http.Server, l net.Listener, connections int) error {
 		c.serving.Store(true)
 		if r.ContentLength != 0 {
 			// The server reads a body that no handler wants, and would wait for it without end.
-			_ = c.SetReadDeadline(time.Now().Add(stallLimit))
+			_ = c.SetReadDeadline(time.Now().Add(StallLimit))
 		}
 		handler.ServeHTTP(w, r)
-		_ = c.SetWriteDeadline(time.Now().Add(stallLimit)) // for what the server has yet to flush
+		_ = c.SetWriteDeadline(time.Now().Add(StallLimit)) // for what the server has yet to flush
 	})
 	server.ConnState = func(c net.Conn, state http.ConnState) {
 		switch c := c.(*conn); state {
@@ -84,10 +85,27 @@ func inOneWrite(r *http.Request, answer func() error) error {
 
 func (c *conn) Write(b []byte) (int, error) {
 	if !c.gathering {
-		return c.Conn.Write(b)
+		return writeSteadily(c.Conn, b)
 	}
 	c.gathered = append(c.gathered, b...)
 	return len(b), nil
+}
+
+// writeSteadily renews a write's deadline if the client has read on. The kernel wakes a writer only when
+// much of its buffer is free, so it takes another write to find that out.
+func writeSteadily(c net.Conn, b []byte) (written int, err error) {
+	for probing := false; ; probing = !probing {
+		n, err := c.Write(b[written:])
+		if written += n; probing && n > 0 {
+			_ = c.SetWriteDeadline(time.Now().Add(StallLimit))
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) || probing && n == 0 {
+			return written, err
+		}
+		if !probing {
+			_ = c.SetWriteDeadline(time.Now().Add(time.Second))
+		}
+	}
 }
 
 func (c *conn) Read(b []byte) (int, error) {

@@ -16,8 +16,8 @@ const (
 	firstCharge = 64 << 10
 	// An upload that is still arriving after uploadTurn gives way to one that finds no room.
 	uploadTurn = 2 * time.Second
-	// stallLimit is how long a client may leave a request's body or its answer unmoved.
-	stallLimit = 20 * time.Second
+	// StallLimit is how long a client may leave a request's body or its answer unmoved.
+	StallLimit = 20 * time.Second
 )
 
 var errNoRoom = &Problem{Code: "busy", Message: "other requests take the memory for uploads: try again shortly"}
@@ -74,7 +74,7 @@ func (p *uploads) limiting(limit int64, e endpoint) endpoint {
 		_ = u.control.EnableFullDuplex()
 		defer r.Body.Close() // in full duplex, the server's own Close would race with its next read
 		refuse(w, err)
-		if u.control.Flush() == nil && u.await(time.Now().Add(stallLimit)) {
+		if u.control.Flush() == nil && u.await(time.Now().Add(StallLimit)) {
 			_, _ = io.CopyN(io.Discard, r.Body, limit)
 		}
 		return nil
@@ -129,7 +129,7 @@ func (p *uploads) release(u *upload) {
 }
 
 func (u *upload) Read(b []byte) (int, error) {
-	if u.begun = true; !u.await(time.Now().Add(stallLimit)) {
+	if u.begun = true; !u.await(time.Now().Add(StallLimit)) {
 		return 0, errNoRoom
 	}
 	n, err := u.Reader.Read(b)

@@ -27,6 +27,11 @@ func (o *Overlay) private(c *contact) bool {
 	return c.flags.Has(wire.Private) && slices.Contains(o.privateKeys, c.Key)
 }
 
+// mayHide reports whether a contact is behind sentries, or might have said so if it had lived longer.
+func (o *Overlay) mayHide(c *contact) bool {
+	return c.flags.Has(wire.Private) || slices.Contains(o.privateKeys, c.Key)
+}
+
 // pickSentries picks the sentries that have agreed to be this node's.
 func (o *Overlay) pickSentries() {
 	for _, c := range o.roster.items {

@@ -46,7 +46,8 @@ func (es *Endings) askAllContacts() {
 // have been confirmed behind a partition.
 func (es *Endings) Attest(l *logs.Log, from *peer.Peer, h *block.Header) {
 	closed := es.closures.Of(l)
-	if !l.Closed() || h.Seq > es.LastTaken(l) || len(es.node.Store.Versions(l.Key, h.Seq)) == 0 || es.node.Store.Has(h) {
+	lacking := h.Seq >= es.logs.Base(l) && len(es.node.Store.Versions(l.Key, h.Seq)) == 0
+	if !l.Closed() || h.Seq > es.LastTaken(l) || lacking || es.node.Store.Has(h) {
 		return
 	}
 	claim := slices.IndexFunc(es.heads.Claims(l), func(cl *heads.Claim) bool { return cl.Row.Peer == from && cl.Row.Chosen })

@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 func retiringAt(last *block.Header) func(*network.Network) {
@@ -68,6 +69,29 @@ func TestAClosedKeyCannotReplaceItsExpiredBlocks(t *testing.T) {
 			if n.holds(p.Header) || !n.Ready() {
 				t.Errorf("retired: %v; node %d holds the replacement: %v, and is ready: %v", retired, n.index, n.holds(p.Header), n.Ready())
 			}
+		}
+	}
+}
+
+func TestNodesThatJoinTogetherGetARetiredKeysSiblings(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 14, 1)
+	joiners := w.nodes[5:]
+	history := w.history(1, 3, 100)
+	for _, n := range joiners {
+		n.kill()
+	}
+	last := w.confirm(w.nodes[0].submit(chain.Request{Body: w.body(100), Seq: 3, Replace: true}))
+	w.spread(last)
+	w.nodes[0].kill()
+	w.setNetwork(w.nodes[1:5], retiringAt(last))
+	for _, n := range joiners {
+		n.restart(memfs.New())
+	}
+	w.run(time.Minute)
+	for _, n := range joiners {
+		if !n.holds(append(history, last)...) {
+			t.Errorf("node %d holds %d versions of the last number", n.index, len(n.Store.Versions(last.Producer, 3)))
 		}
 	}
 }

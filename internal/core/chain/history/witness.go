@@ -21,6 +21,7 @@ type attested struct {
 	ref       block.Ref
 	holders   []ident.Key
 	witnessed bool // one of them is a witness
+	replicas  int  // how many do not sign with the key
 }
 
 // hearWitnesses raises the end of a former producer's history to the most that a witness holds.
@@ -65,6 +66,7 @@ func (es *Endings) Attest(l *logs.Log, from *peer.Peer, h *block.Header) {
 	sibling.witnessed = sibling.witnessed || es.heads.Claims(l)[claim].Witnesses(l)
 	if !slices.Contains(sibling.holders, from.Key) && !es.Witnessed(l, h) {
 		sibling.holders = append(sibling.holders, from.Key)
+		sibling.replicas += local.One(!es.heads.Claims(l)[claim].FromSigner(l))
 		es.askAllContacts()
 	}
 }
@@ -79,6 +81,7 @@ func (es *Endings) attestedOf(l *logs.Log, ref block.Ref) *attested {
 
 // Witnessed reports whether enough peers hold a sibling of a closed producer's block: one witness until the deadline,
 // and after it most contacts. One sentry is always enough, since it has counted for itself.
+// Nodes that join together would outvote the holders, so within their histories as many as confirm a block will do.
 func (es *Endings) Witnessed(l *logs.Log, h *block.Header) bool {
 	sibling := es.attestedOf(l, h.Ref())
 	if sibling == nil {
@@ -86,6 +89,9 @@ func (es *Endings) Witnessed(l *logs.Log, h *block.Header) bool {
 	}
 	if es.node.Now() < es.closures.Of(l).deadline || es.node.Table.BehindSentries() {
 		return sibling.witnessed
+	}
+	if es.node.Now() < es.closures.Of(l).joining && h.Seq >= l.Base && sibling.replicas >= max(1, es.node.Network.Confirmations) {
+		return true
 	}
 	contacts := es.node.Contacts()
 	holders := local.Count(contacts, func(p *peer.Peer) bool { return slices.Contains(sibling.holders, p.Key) })

@@ -134,3 +134,15 @@ func TestTheVotesOfNextAndOfTheJudgeStayTheApplicationsOwn(t *testing.T) {
 		vote.Data[0] = 0xff
 	}
 }
+
+func TestVotesThatTheNodeLacksAreMissedByTheStreamsThatWouldCarryThem(t *testing.T) {
+	n := &Node{life: t.Context()}
+	streams := map[*VoteStream]uint64{n.Votes(): 3, n.VotesInWindow(): 7}
+	n.ballots.feed.miss(3, false)
+	n.ballots.feed.miss(4, true)
+	for s, want := range streams {
+		if _, missed, err := s.Next(t.Context()); missed != want || err != nil {
+			t.Errorf("missed %d, want %d: %v", missed, want, err)
+		}
+	}
+}

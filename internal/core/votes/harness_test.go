@@ -63,6 +63,8 @@ type node struct {
 	urges   bool // it flags its votes as urgent
 	// remembered is given to each start.
 	remembered []ident.ID
+	unmet      int // sentries
+	missed     int // votes since the start of which its readers were told
 	// onTable, if set, is called whenever it reads its table.
 	onTable func()
 	// choked is the bytes a second to which its downlink has fallen without its knowledge, or zero.
@@ -145,6 +147,12 @@ func (n *node) start() {
 		Asker:        ask.New(e),
 		Pace:         &n.pace,
 		NeighbourLag: crowd, Remembered: n.remembered, Probe: n.ping, Ready: func() bool { return !n.unready }, DownlinkLimits: func() { n.limited++ },
+		Sentries: func() ([]ident.ID, int) { return nil, n.unmet },
+		Missed: func(votes int, early bool) {
+			if !early {
+				n.missed += votes
+			}
+		},
 		Deliver: func(v *wire.Vote, early bool) {
 			if early {
 				n.early[string(v.Data)]++

@@ -290,3 +290,21 @@ func TestASentryGivesNoReceiptForVotesThatItFetchedFromAPrivatePeer(t *testing.T
 		}
 	}
 }
+
+func TestASentryThatTheValidatorHasNeverMetGivesNoReceipt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 0)
+	validator, inside := w.nodes[0], w.nodes[:3]
+	validator.hideBehind(inside[1:2])
+	validator.unmet = 1
+	var sound, cut caller
+	sound.castFor(validator, 20, time.Second)
+	w.run(time.Second)
+	for _, n := range inside {
+		n.reaches = func(other *node) bool { return slices.Contains(inside, other) }
+	}
+	cut.castFor(validator, 20, time.Second)
+	if w.run(Window + time.Second); len(sound.held) != 20 || len(cut.doubtful) != 20 {
+		t.Errorf("of 20 votes each, %d got receipts before the cut, and %d were denied one in it", len(sound.held), len(cut.doubtful))
+	}
+}

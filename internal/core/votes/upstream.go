@@ -22,6 +22,7 @@ type upstream struct {
 	// bySlot counts the private peers' votes in each slot of the window.
 	bySlot map[uint64]int
 	ready  func() bool
+	listed func() (known []ident.ID, unmet int)
 	// met has the tags of the latest contacts that have answered, and remembered those of an earlier run's.
 	// A full met is longer than any list of sentries.
 	met, remembered []uint32
@@ -59,15 +60,22 @@ func (u *upstream) alone(sentries []uint32) bool {
 }
 
 // sentries returns the tags of the node's own sentries, with those that it has lost touch with, in an earlier run too.
-func (u *upstream) sentries() []uint32 {
+// It cannot name those that it has never met.
+func (u *upstream) sentries() (tags []uint32, unnamed uint8) {
+	known, unmet := u.listed()
+	for _, id := range known {
+		u.meet(tagOfID(id))
+	}
 	for _, tag := range u.remembered {
 		u.meet(tag)
 	}
 	for _, p := range u.table.Within(ident.Subtree{}) {
 		u.meet(p.Tag())
 	}
-	return slices.Clone(u.met[max(0, len(u.met)-wire.MaxReceiptSentries):])
+	return slices.Clone(u.met[max(0, len(u.met)-wire.MaxReceiptSentries):]), uint8(min(unmet, wire.MaxReceiptSentries))
 }
+
+func tagOfID(id ident.ID) uint32 { return (&peer.Peer{ID: id}).Tag() }
 
 func (u *upstream) meet(tag uint32) {
 	if !slices.Contains(u.met, tag) {

@@ -8,6 +8,8 @@ type Judge struct {
 	Of string
 	// Fault returns why it has lately given no verdict, or nil.
 	Fault func() error
+	// Down, if set, reports whether it has failed for so long that the node is of no use to readers.
+	Down func() bool
 }
 
 // judgeNotes returns one note for all judges that fail, or none.

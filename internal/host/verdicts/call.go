@@ -15,6 +15,9 @@ import (
 // faultMemory is how long a failure is reported.
 const faultMemory = 5 * time.Second
 
+// downAfter is how long a judge must have failed to be down.
+const downAfter = 10 * time.Second
+
 var errSilent = fmt.Errorf("it gave no answer within %v", Timeout)
 
 // ErrBehind is the fault of a judge for which items wait too long.
@@ -66,6 +69,8 @@ type Faults struct {
 	mu     sync.Mutex
 	latest error
 	at     time.Time
+	// since is the first of the failures that have followed each other with no answer between, or zero.
+	since time.Time
 }
 
 // Latest returns the recent failure, or nil.
@@ -82,7 +87,22 @@ func (f *Faults) Latest() error {
 func (f *Faults) Add(err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.since.IsZero() || time.Since(f.at) > faultMemory {
+		f.since = time.Now()
+	}
 	if !errors.Is(err, ErrBehind) || time.Since(f.at) > faultMemory/2 {
 		f.latest, f.at = err, time.Now()
 	}
+}
+
+func (f *Faults) answered() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.since = time.Time{}
+}
+
+func (f *Faults) down() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !f.since.IsZero() && f.at.Sub(f.since) >= downAfter && time.Since(f.at) <= faultMemory
 }

@@ -119,6 +119,9 @@ func (q *Queue[K, T]) Ask(keys []K, item func(i int) T, patience time.Duration) 
 // Fault returns why the judge has lately left an item without a verdict, or nil.
 func (q *Queue[K, T]) Fault() error { return q.faults.Latest() }
 
+// Down reports whether the judge has done nothing but fail for 10 s, and still does.
+func (q *Queue[K, T]) Down() bool { return q.faults.down() }
+
 func (q *Queue[K, T]) collect(key K, now time.Time) judge.Verdict {
 	s := q.known[key]
 	if s == nil {
@@ -233,6 +236,8 @@ func (q *Queue[K, T]) settle(batch []request[T], verdicts []judge.Verdict, err e
 	}
 	if err != nil {
 		q.faults.Add(err)
+	} else {
+		q.faults.answered()
 	}
 	close(q.changed)
 	q.changed = make(chan struct{})

@@ -25,7 +25,7 @@ func (a api) forceReady(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a api) ready(w http.ResponseWriter, _ *http.Request) error {
-	if err := a.node.Ready(); err != nil {
+	if err := a.node.Healthy(); err != nil {
 		return err
 	}
 	return reply(w, http.StatusOK, map[string]bool{"ready": true})

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -53,4 +54,18 @@ func (o *Overlay) pickPrivatePeers() {
 	if !slices.Equal(before, o.table.private) {
 		o.table.version++
 	}
+}
+
+// SentryAt returns the key of the sentry that was last met at an address, in this run.
+func (o *Overlay) SentryAt(addr netip.AddrPort) (key ident.Key, met bool) {
+	addr = wire.Canonical(addr)
+	if c := o.roster.byAddr[addr]; c != nil {
+		return c.Key, true
+	}
+	for _, s := range o.dialer.seeds {
+		if s.addr == addr && s.key != nil {
+			return *s.key, true
+		}
+	}
+	return key, false
 }

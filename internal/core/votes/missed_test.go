@@ -1,0 +1,47 @@
+package votes
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/judge"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// judgedBy has the second node ask for a verdict that a test can change.
+func judgedBy(verdict *judge.Verdict) func(*world) {
+	return func(w *world) { w.nodes[1].judge = func(*wire.Vote) judge.Verdict { return *verdict } }
+}
+
+func TestAJudgeThatIsAwayForLessThanTheWindowLosesNoVoteOfAStorm(t *testing.T) {
+	t.Parallel()
+	verdict := judge.NotYet
+	w := newWorld(t, 8, 0, judgedBy(&verdict))
+	cast := w.vote(w.nodes[2:], 5000, 3*time.Second)
+	verdict = judge.Accept
+	w.run(2 * time.Second)
+	w.expect(w.nodes, cast, 1)
+}
+
+func TestReadersAreToldOfEveryVoteThatTheirNodeGoesWithout(t *testing.T) {
+	t.Parallel()
+	for name, suffer := range map[string]func(*node, *judge.Verdict){
+		"cut off":      func(n *node, _ *judge.Verdict) { n.reaches = func(*node) bool { return false } },
+		"choked":       func(n *node, _ *judge.Verdict) { n.choked = 8000 },
+		"never judged": func(_ *node, verdict *judge.Verdict) { *verdict = judge.NotYet },
+	} {
+		t.Run(name, func(t *testing.T) {
+			verdict := judge.Accept
+			w := newWorld(t, 5, 0, judgedBy(&verdict))
+			n := w.nodes[1]
+			suffer(n, &verdict)
+			cast := w.vote(w.nodes[2:], 100, 15*time.Second)
+			n.reaches, n.choked, verdict = nil, 0, judge.Accept
+			w.run(30 * time.Second)
+			// A vote that comes after it was counted as lost is counted again.
+			if lost := len(cast) - len(n.got); lost == 0 || n.missed < lost || n.missed > lost+n.counted("drop_vote_outside_window") || w.nodes[0].missed > 0 {
+				t.Errorf("%d votes were lost, and readers were told of %d, and of %d at a sound node", lost, n.missed, w.nodes[0].missed)
+			}
+		})
+	}
+}

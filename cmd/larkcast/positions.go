@@ -13,7 +13,6 @@ import (
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/storage/position"
-	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 // positionsObject is one object of a positions file: a position, a set of them, or a line that follow
@@ -44,8 +43,8 @@ func withChecksum(line []byte) ([]byte, error) {
 	return fmt.Appendf(nil, `%s,"check":%q}`, line[:len(line)-1], object.checksum()), nil
 }
 
-// marks returns what the object says was taken.
-func (o *positionsObject) marks() (marks []position.Mark, _ error) {
+// positions returns the blocks that the object says were taken.
+func (o *positionsObject) positions() ([]larkcast.Position, error) {
 	if o.Check != "" && o.Check != o.checksum() {
 		return nil, errors.New(`its "check" does not match, so it was damaged or edited`)
 	}
@@ -60,58 +59,71 @@ func (o *positionsObject) marks() (marks []position.Mark, _ error) {
 	if taken == nil || o.Position != (larkcast.Position{}) {
 		taken = append(taken, o.Position)
 	}
-	for _, p := range taken {
+	for i, p := range taken {
 		if !position.Position(p.BlockID).Valid() {
 			return nil, errors.New("a position needs a producer, and a seq from 1 up")
 		}
 		if o.Event != "" && p.Lineage == "" { // an earlier release printed it
-			p.Lineage = larkcast.UnknownLineage
+			taken[i].Lineage = larkcast.UnknownLineage
 		}
-		mark, err := position.Parse(position.Position(p.BlockID), p.Lineage)
-		if err != nil {
-			return nil, err
-		}
-		marks = append(marks, mark)
 	}
-	return marks, nil
+	return taken, nil
 }
 
-// readPositions returns the cursor after the positions in a file, or in standard input for "-".
-// With no object in it the cursor is empty.
-func readPositions(path string) (larkcast.Cursor, error) {
+// latest is the last position of each producer.
+type latest map[larkcast.Key]larkcast.Position
+
+// readPositions reads a file, or standard input for "-". With no object in it the result is nil.
+func readPositions(path string) (latest, error) {
 	if path == "-" {
 		return parsePositions(os.Stdin, "standard input")
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return "", fmt.Errorf("%w; for a first run, give an empty file", err)
+		return nil, fmt.Errorf("%w; for a first run, give an empty file", err)
 	}
 	defer file.Close()
 	return parsePositions(file, path)
 }
 
-func parsePositions(source io.Reader, name string) (larkcast.Cursor, error) {
+func parsePositions(source io.Reader, name string) (latest, error) {
 	const byteOrderMark = "\ufeff"
 	text := bufio.NewReader(source)
 	if start, _ := text.Peek(len(byteOrderMark)); string(start) == byteOrderMark {
 		_, _ = text.Discard(len(byteOrderMark)) // it is in the buffer
 	}
-	marks, decoder := position.Marks{}, jsontext.NewDecoder(text)
+	reached, marks, decoder := latest{}, position.Marks{}, jsontext.NewDecoder(text)
 	for count := 1; ; count++ {
 		var object positionsObject
-		var taken []position.Mark
+		var taken []larkcast.Position
 		err := json.UnmarshalDecode(decoder, &object, json.MatchCaseInsensitiveNames(true))
 		if err == nil {
-			taken, err = object.marks()
+			taken, err = object.positions()
+		}
+		for i := 0; i < len(taken) && err == nil; i++ {
+			err = reached.advance(marks, taken[i])
 		}
 		switch {
 		case errors.Is(err, io.EOF) && count == 1:
-			return "", nil
+			return nil, nil
 		case errors.Is(err, io.EOF):
-			return larkcast.Cursor(stream.Cursor(marks.Sorted()).String()), nil
+			return reached, nil
 		case err != nil:
-			return "", fmt.Errorf("%s, object %d: %w: mend it, or remove it to go by the others, which may repeat its blocks", name, count, err)
+			return nil, fmt.Errorf("%s, object %d: %w: mend it, or remove it to go by the others, which may repeat its blocks", name, count, err)
 		}
-		marks.Advance(taken...)
 	}
+}
+
+// advance leaves a position as it was written unless earlier ones add to it, so that the node which gave it can read it.
+func (l latest) advance(marks position.Marks, p larkcast.Position) error {
+	mark, err := position.Parse(position.Position(p.BlockID), p.Lineage)
+	if err != nil {
+		return err
+	}
+	marks.Advance(mark)
+	if all := marks[p.Producer]; all != mark {
+		p = larkcast.Position{BlockID: larkcast.BlockID(all.Position), Lineage: all.Lineage()}
+	}
+	l[p.Producer] = p
+	return nil
 }

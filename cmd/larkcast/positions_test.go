@@ -2,14 +2,20 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
+	"github.com/larkcast/larkcast/internal/service/client"
 )
 
 // releasedPositions returns what the second release's follow printed for two blocks, and the cursor after them.
@@ -18,7 +24,7 @@ func releasedPositions(t *testing.T) ([]byte, larkcast.Cursor) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	cursor, err := parsePositions(bytes.NewReader(text), "seen")
+	cursor, err := cursorIn(bytes.NewReader(text))
 	positions, _ := cursor.Positions()
 	if len(positions) != 2 || positions[0].Seq != 1 || positions[1].Seq != 1 {
 		t.Fatal(positions, err)
@@ -29,7 +35,7 @@ func releasedPositions(t *testing.T) ([]byte, larkcast.Cursor) {
 func TestPositionsThatNotepadSavedAreRead(t *testing.T) {
 	text, want := releasedPositions(t)
 	saved := "\ufeff" + strings.ReplaceAll(string(text), "\n", "\r\n")
-	if got, err := parsePositions(strings.NewReader(saved), "seen"); got != want {
+	if got, err := cursorIn(strings.NewReader(saved)); got != want {
 		t.Error(got, err)
 	}
 }
@@ -38,7 +44,7 @@ func TestDamageToPrintedPositionsNeverMovesThem(t *testing.T) {
 	released, _ := releasedPositions(t)
 	released = append(released, `{"event":"conflict","producer":"`+strings.Repeat("4c", 32)+`","seq":2}`...)
 	released = append(released, "\n"+`{"event":"block","producer":"`+strings.Repeat("4c", 32)+`","seq":2,"hash":"`+strings.Repeat("ab", 32)+`","lineage":"7d01c9e4"}`...)
-	want, err := parsePositions(bytes.NewReader(released), "seen")
+	want, err := cursorIn(bytes.NewReader(released))
 	must(t, err)
 	var whole []byte
 	for line := range bytes.Lines(released) {
@@ -48,19 +54,19 @@ func TestDamageToPrintedPositionsNeverMovesThem(t *testing.T) {
 		}
 		whole = append(append(whole, line...), '\n')
 	}
-	if got, err := parsePositions(bytes.NewReader(whole), "seen"); got != want {
+	if got, err := cursorIn(bytes.NewReader(whole)); got != want {
 		t.Fatal(got, err)
 	}
 	for i := range whole {
 		for bit := range 8 {
 			flipped := slices.Clone(whole)
 			flipped[i] ^= 1 << bit
-			if got, err := parsePositions(bytes.NewReader(flipped), "seen"); err == nil && got != want {
+			if got, err := cursorIn(bytes.NewReader(flipped)); err == nil && got != want {
 				t.Errorf("other positions are read from\n%s", flipped)
 			}
 		}
 		betweenLines := i == 0 || whole[i] == '\n' || whole[i-1] == '\n'
-		if _, err := parsePositions(bytes.NewReader(whole[:i]), "seen"); err == nil && !betweenLines {
+		if _, err := cursorIn(bytes.NewReader(whole[:i])); err == nil && !betweenLines {
 			t.Errorf("an unfinished line is accepted in\n%s", whole[:i])
 		}
 	}
@@ -86,5 +92,28 @@ func TestOneLineOfFollowIsToldOfAForkThatEndsInTheSameBytes(t *testing.T) {
 	got := run(seen[len(seen)-1], "1", "uno", "dos", "tres", "tick", "five")
 	if strings.Count(strings.Join(got, ""), `"event":"conflict"`) != 3 || !strings.Contains(got[len(got)-1], `"seq":5`) {
 		t.Errorf("want three conflicts and block 5, got %s", got)
+	}
+}
+
+func cursorIn(text io.Reader) (larkcast.Cursor, error) {
+	reached, err := parsePositions(text, "seen")
+	if reached == nil {
+		return "", err
+	}
+	return larkcast.CursorFrom(slices.Collect(maps.Values(reached))...)
+}
+
+func TestAnOldNodeIsSentItsOwnPositions(t *testing.T) {
+	old := larkcast.Position{BlockID: larkcast.BlockID{Producer: larkcast.Key{1}, Seq: 7, Hash: larkcast.Hash{2}}, Lineage: "0000000112345678"}
+	text, err := json.Marshal(old)
+	must(t, err)
+	dir := t.TempDir()
+	command := followCommand{Folder: Folder{Data: dir}, Positions: new(filepath.Join(dir, "seen"))}
+	must(t, os.WriteFile(*command.Positions, text, 0o600))
+	if err := command.Run(); !errors.Is(err, client.ErrNoNode) {
+		t.Fatal(err)
+	}
+	if place, err := command.place(); err != nil || place.Cursor != "" || !slices.Equal(place.Positions, []larkcast.Position{old}) {
+		t.Errorf("it would be sent %+v: %v", place, err)
 	}
 }

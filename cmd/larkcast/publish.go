@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/larkcast/larkcast"
@@ -26,7 +28,7 @@ type publishCommand struct {
 	Producer larkcast.Key `placeholder:"KEY" help:"Which of the node's signing keys publishes. By default, the node's own."`
 	Replace  bool         `help:"Sign --seq a second time, for a block that is lost or that other nodes reject."`
 	Stream   bool         `help:"Send the bytes to the peers as they come from --exec, and publish them at its end. A pipe is refused. Peers see them even if the command is killed first."`
-	Exec     bool         `help:"Take the argument for a shell command, whose output is the block. Nothing is published unless it exits 0, whereas a pipe ends alike if its writer crashes."`
+	Exec     bool         `help:"Take the argument for a bash command, whose output is the block. Nothing is published unless it exits 0, as must each part of a pipeline."`
 	Retry    string       `placeholder:"ID" help:"Go on with a publish whose outcome is unknown, by the ID that its error gave."`
 }
 
@@ -46,15 +48,17 @@ func (c *publishCommand) Run() error {
 	if c.Seq != nil {
 		d.Seq = *c.Seq
 	}
+	spans := expectSpans(c.Spans)
 	source, err := c.open()
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	id, err := c.publish(d, source)
+	id, err := c.publish(d, source, spans)
 	if err != nil {
 		return withAdvice(err, id.BlockID)
 	}
+	signal.Ignore(syscall.SIGPIPE) // or the command would end without a word
 	if err := json.NewEncoder(os.Stdout).Encode(id); err != nil {
 		return fmt.Errorf("%w; block %d is confirmed all the same, with hash %s: repeat the command only with --seq %[2]d", err, id.Seq, id.Hash)
 	}
@@ -80,7 +84,7 @@ func withAdvice(err error, id larkcast.BlockID) error {
 	return err
 }
 
-func (c *publishCommand) publish(d larkcast.Draft, source blockSource) (id httpapi.Published, err error) {
+func (c *publishCommand) publish(d larkcast.Draft, source blockSource, spans func() ([]larkcast.Span, error)) (id httpapi.Published, err error) {
 	node := client.Unix(c.Data)
 	defer node.Close()
 	if c.Stream {
@@ -89,7 +93,7 @@ func (c *publishCommand) publish(d larkcast.Draft, source blockSource) (id httpa
 	if d.Body, err = readBlock(source); err != nil {
 		return id, err
 	}
-	if d.Known, err = readSpans(c.Spans); err != nil { // after the block, whose builder may write them
+	if d.Known, err = spans(); err != nil {
 		return id, err
 	}
 	return node.PublishDraft(context.Background(), d, c.Wait)

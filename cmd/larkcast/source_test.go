@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/larkcast/larkcast"
@@ -71,4 +72,37 @@ func TestAPublishThatCannotPrintNamesItsConfirmedBlock(t *testing.T) {
 	if err == nil || !strings.Contains(string(said), "block 1 is confirmed") || !strings.Contains(string(said), "--seq 1") {
 		t.Errorf("%v: %s", err, said)
 	}
+}
+
+func TestAPublishWhoseReaderHasGoneNamesItsConfirmedBlock(t *testing.T) {
+	m := nodetest.Running(t, 1)[0]
+	m.Serve()
+	gone, output, err := os.Pipe()
+	must(t, err)
+	defer output.Close()
+	must(t, gone.Close())
+	var said strings.Builder
+	command := exec.Command("larkcast", "publish", "--data", m.Config.DataDir, "source.go")
+	command.Stdout, command.Stderr = output, &said
+	if err := command.Run(); !strings.Contains(said.String(), "block 1 is confirmed") {
+		t.Errorf("%v: %s", err, &said)
+	}
+}
+
+func TestABuilderThatFailsBeforeAFilterPublishesNothing(t *testing.T) {
+	m := nodetest.Running(t, 1)[0]
+	m.Serve()
+	said, err := exec.Command("larkcast", "publish", "--data", m.Config.DataDir, "--exec", "(printf half; exit 1) | cat").CombinedOutput()
+	if err == nil || m.MustPublish([]byte("whole")).Seq != 1 {
+		t.Errorf("%v: %s", err, said)
+	}
+}
+
+func TestABuilderCanWriteItsSpansToAPipe(t *testing.T) {
+	m, pipe := nodetest.Running(t, 1)[0], filepath.Join(t.TempDir(), "spans")
+	m.Serve()
+	must(t, syscall.Mkfifo(pipe, 0o600))
+	command := exec.CommandContext(nodetest.Context(t), "larkcast", "publish", "--data", m.Config.DataDir, "--spans", pipe,
+		"--exec", "echo 0 5 > "+pipe+"; printf block")
+	must(t, command.Run())
 }

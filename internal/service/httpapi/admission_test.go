@@ -53,3 +53,18 @@ func TestAnEncodedFormIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestABodyThatWouldBeMisunderstoodIsRefused(t *testing.T) {
+	api := httpapi.New(nodetest.Running(t, 1)[0].Node, httpapi.Options{})
+	const form = "multipart/form-data; boundary=b"
+	for line, kind := range map[string]string{
+		"POST /v1/blocks": form, "POST /v1/blocks?stream=true": form, "POST /v1/votes": form, "DELETE /v1/members": "application/json",
+	} {
+		method, path, _ := strings.Cut(line, " ")
+		request, answer := httptest.NewRequest(method, path, strings.NewReader("--b--")), httptest.NewRecorder()
+		request.Header.Set("Content-Type", kind)
+		if api.ServeHTTP(answer, request); answer.Code != http.StatusBadRequest {
+			t.Errorf("%s got %d %s", line, answer.Code, answer.Body)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"mime"
 	"net/http"
 	"slices"
 	"strconv"
@@ -84,6 +85,10 @@ func (e endpoint) unencoded() endpoint {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if err := checkUnencoded(r.Header); err != nil && r.ContentLength != 0 {
 			return invalid("%v", err)
+		}
+		kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
+		if spans, _ := strconv.ParseBool(r.URL.Query().Get("spans")); kind == "multipart/form-data" && !spans && r.ContentLength != 0 {
+			return invalid("only a block with spans=true is sent as a form: send the bytes alone, as curl --data-binary does")
 		}
 		return e(w, r)
 	}

@@ -32,6 +32,9 @@ func (a api) setMembers(w http.ResponseWriter, r *http.Request) error {
 	return noContent(w, a.node.SetMembers(members))
 }
 
-func (a api) resetMembers(w http.ResponseWriter, _ *http.Request) error {
+func (a api) resetMembers(w http.ResponseWriter, r *http.Request) error {
+	if r.ContentLength != 0 {
+		return invalid("this resets all members, and takes no body: to remove some, PUT the others")
+	}
 	return noContent(w, a.node.ResetMembers())
 }

@@ -21,7 +21,8 @@ import (
 var (
 	// ErrNotReady means that the node has not yet checked its heads with its peers and caught up.
 	ErrNotReady = errors.New("the node is not ready")
-	// ErrBusy is backpressure: a rate limit is reached or a queue is full, and nothing was taken.
+	// ErrBusy is backpressure: a rate limit is reached or a queue is full. Nothing was taken, but for the votes
+	// that a cast reports as accepted. A peer that answers so may have acted on a request.
 	ErrBusy = errors.New("the node is busy")
 	// ErrPending means that a block is on this node's disk and spreading, but is not confirmed yet.
 	ErrPending = errors.New("the block is saved and spreading, but not confirmed yet")

@@ -12,6 +12,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/service/client"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
@@ -76,5 +77,12 @@ func TestTheProfilerIsOnlyOnTheAPI(t *testing.T) {
 		if !strings.Contains(answer.Body.String(), want) {
 			t.Errorf("%q gives %.100q, without %q", path, answer.Body, want)
 		}
+	}
+}
+
+func TestTheProgramsDefaultMuxShowsNoCommandLine(t *testing.T) {
+	knownbug.Expect(t, "default mux serves")
+	if _, pattern := http.DefaultServeMux.Handler(httptest.NewRequest(http.MethodGet, "/debug/vars", nil)); pattern != "" {
+		t.Errorf("the program's default mux serves %s", pattern)
 	}
 }

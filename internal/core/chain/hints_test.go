@@ -131,3 +131,30 @@ func noHeads(m wire.Message) wire.Message {
 	}
 	return m
 }
+
+type takesHints struct{ noPush }
+
+func (takesHints) MayList() bool { return true }
+
+func TestStreamedRetriesGetTheirKeysRate(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 1, 1)
+	w.network.Limits.BlockBytesPerSecond = 1 << 20
+	n, body, published := w.nodes[0], w.body(6<<20), 0
+	n.start()
+	w.ready(n)
+	n.pusher.Strategy = takesHints{}
+	n.publish(block.MaxSize) // the burst
+	for end := w.clock.Now() + 20*time.Second; w.clock.Now() < end; w.run(time.Second) {
+		built := &chain.Built{Hash: crypto.Sum(body)}
+		n.turn(func() {
+			built.Building, _ = n.Begin(chain.Opening{Producer: n.key, Written: func() []byte { return body }})
+		})
+		if w.run(1500 * time.Millisecond); n.submit(chain.Request{Body: body, Built: built}).Err == nil {
+			published++
+		}
+	}
+	if published < 2 || n.count("hints_published") == 0 {
+		t.Errorf("it published %d blocks where the rate allows 3, with %d hints", published, n.count("hints_published"))
+	}
+}

@@ -1,11 +1,13 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -90,4 +92,42 @@ func TestSilenceMakesNoPredecessorLost(t *testing.T) {
 	}
 	n.alter = nil
 	n.wantLostBelow(last, lost.Seq)
+}
+
+func TestManyReplacementsNeitherStopAKeyNorExcuseAPredecessor(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 1)
+	n := w.nodes[0]
+	deferAll := func(labels ...string) {
+		for _, peer := range w.nodes[1:] {
+			peer.Validate = func(h *block.Header) judge.Verdict {
+				return map[bool]judge.Verdict{true: judge.NotYet, false: judge.Accept}[slices.Contains(labels, h.Label)]
+			}
+		}
+	}
+	deferAll("bad", "slow")
+	slow := n.submit(chain.Request{Label: "slow", Body: w.body(100)}).Header
+	w.spread(w.nodes[1].branch(nil, 1)...) // so that the peers have no hole
+	var last *chain.Progress
+	for range 2*wire.MaxStretches + 2 {
+		bad := n.publishBad().Header
+		last = n.answer(w.body(100), 0)
+		n.replace(bad.Seq)
+	}
+	if w.run(15 * time.Second); last.Confirmed {
+		t.Fatal("the last block is confirmed with no copy of the first")
+	}
+	deferAll("bad")
+	w.wantCopiesWhenConfirmed(last, slow)
+	n.publish(100)
+	salts := map[uint64]bool{}
+	n.alter = func(m wire.Message) wire.Message {
+		if confirm, ok := m.(*wire.Confirm); ok && confirm.Block == n.Store.Latest(n.key).Ref() {
+			salts[confirm.Salt] = true
+		}
+		return m
+	}
+	if n.publish(100); len(salts) != 1 {
+		t.Errorf("a further block took %d rounds of receipts", len(salts))
+	}
 }

@@ -54,8 +54,17 @@ func TestAnOnlyContactCannotInventReceipts(t *testing.T) {
 
 func TestReceiptsThroughOnePeerCountIfTheOperatorNamedIt(t *testing.T) {
 	t.Parallel()
-	_, producer, _ := behindOneContact(t, 1)
-	producer.publish(100)
+	w := idleWorld(t, 5, 1)
+	w.seed, w.nodes[0].strangers = w.nodes[1], 3
+	w.parted = func(a, b int) bool { return a != 1 && b != 1 }
+	for _, n := range w.nodes {
+		n.nat = n != w.seed
+	}
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.nodes[0].publish(100)
 	_, validator, _ := guardedWorld(t, 5)
 	validator.publish(100)
 }
@@ -121,7 +130,7 @@ func TestABootstrapNodesWordIsNotEnoughWhileAnotherContactAnswers(t *testing.T) 
 }
 
 // The second contact reaches nobody else, so it has no receipt to relay.
-func TestABootstrapNodesWordCountsOnceAnotherContactHasTheBlockOrIsSilent(t *testing.T) {
+func TestABootstrapNodesWordCountsOnceAnotherContactHasTheBlock(t *testing.T) {
 	t.Parallel()
 	for _, dies := range []bool{false, true} {
 		w, producer, contact := behindOneContact(t, 1)
@@ -139,23 +148,26 @@ func TestABootstrapNodesWordCountsOnceAnotherContactHasTheBlockOrIsSilent(t *tes
 		}
 		if second.alter = nil; dies {
 			second.kill()
+			if w.run(time.Minute); p.Confirmed {
+				t.Fatal("the other contact's silence has confirmed the block")
+			}
+			second.start()
 		}
 		w.until(20*time.Second, "the block is confirmed", func() bool { return p.Confirmed })
 	}
 }
 
-// The producer gets the same messages from an honest bootstrap node, whose word must count.
-func TestABlockThatALyingOnlyBootstrapNodeConfirmedSpreadsThroughTheNextContact(t *testing.T) {
+func TestABootstrapNodeThatIsTheLastContactLeftCannotInventReceipts(t *testing.T) {
 	t.Parallel()
 	w, producer, contact := behindOneContact(t, 1)
 	contact.inventReceipts()
-	h := producer.publish(100)
-	if w.run(retention / 2); w.nodes[2].holds(h) {
-		t.Fatal("the bootstrap node has let the block out")
+	p := producer.answer(w.body(100), 0)
+	if w.run(retention / 2); p.Confirmed || !producer.Status().Uncorroborated {
+		t.Fatalf("confirmed by invented receipts: %v", p.Confirmed)
 	}
 	producer.strangers = 2
 	w.isolate()
-	w.wantOnEveryStream(h.Hash)
+	w.wantOnEveryStream(w.confirm(p).Hash)
 }
 
 // Each sentry gives its own receipt and relays the other's. The second then gets a new key, with which it gives a third.

@@ -108,6 +108,8 @@ type node struct {
 	signing   time.Duration // how long a remote signer takes
 	// checkpoint is given to each start.
 	checkpoint []store.Position
+	// confirmed is its record of what earlier runs have had confirmed.
+	confirmed map[ident.Key]store.Position
 	// alter sees each message as it leaves, and returns what to send instead, or nil.
 	alter func(wire.Message) wire.Message
 	sent  [wire.Classes]int
@@ -259,7 +261,7 @@ func (n *node) start() {
 		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink, Asker: ask.New(e),
 		NeighbourLag: crowd, Bulk: n.bulk,
 		Bootstrap: n.bootstrapNames(), PrivatePeers: n.privateKeys(), Signers: n.signers, Checkpoint: n.checkpoint, Remembered: n.remembered,
-		PeersLost: n.peersLost, Validate: n.validate, Saved: func(h *block.Header) { n.Saved(h) },
+		Confirmed: n.confirmed, PeersLost: n.peersLost, Validate: n.validate, Saved: func(h *block.Header) { n.Saved(h) },
 	})
 	n.services = []mesh.Service{n.bulk.Service(n.Owner()), n.Service()}
 	for _, other := range w.nodes {

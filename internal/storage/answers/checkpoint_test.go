@@ -44,6 +44,7 @@ func TestARetryIsRefusedWhileItsBlockMayLieBelowACheckpoint(t *testing.T) {
 				}
 			}
 			time.Sleep(2 * time.Hour)
+			must(t, s.store.Prune(2*time.Hour))
 			if seq, err := number(true); err != nil || seq != 3 {
 				t.Fatalf("after the retention the retry got block %d: %v", seq, err)
 			}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -65,4 +66,19 @@ func TestAnExpiredNumberIsNotCalledWrong(t *testing.T) {
 	s.publish("six", "", 6)
 	s.ledgerOf(key).unseen.made = 0 // long ago
 	s.wantDoubt(Request{Content: contentOf("three"), Seq: 3}, AmbiguousError{0, 7})
+}
+
+func TestOnlyTheStoresClockEndsTheDoubtAboutUnseenBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, retry := begunAfterBlock5(t), Request{Content: contentOf("one"), ID: "r1", Retry: true}
+		s.publish("six", "r6", 6)
+		time.Sleep(2 * time.Hour) // by the wall clock alone
+		s.wantDoubt(retry, AmbiguousError{0, 7})
+		s.reopen()
+		s.wantDoubt(retry, AmbiguousError{0, 7})
+		must(t, s.store.Prune(2*time.Hour))
+		if seq, err := s.Number(retry, 7, s.store.Latest(key)); seq != 7 {
+			t.Errorf("after the retention it got number %d: %v", seq, err)
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/durable"
@@ -39,20 +40,25 @@ type line struct {
 	Label    []byte     `json:"label,omitempty"` // which need not be UTF-8
 	Seq      uint64     `json:"seq"`
 	// State is stateConfirmed or not. Earlier releases wrote other values too.
-	State     int    `json:"told,omitempty"`
-	Witnessed bool   `json:"witnessed,omitempty"`
-	Request   string `json:"request,omitempty"`
-	Unsaved   bool   `json:"unsaved,omitempty"`
-	AboveHole bool   `json:"above_hole,omitempty"`
-	Made      int64  `json:"made,omitempty"`
+	State     int           `json:"told,omitempty"`
+	Witnessed bool          `json:"witnessed,omitempty"`
+	Request   string        `json:"request,omitempty"`
+	Unsaved   bool          `json:"unsaved,omitempty"`
+	AboveHole bool          `json:"above_hole,omitempty"`
+	Clock     time.Duration `json:"clock,omitempty"`
+	// Made is the same moment in seconds since 1970. Earlier releases know only that.
+	Made int64 `json:"made,omitempty"`
 }
 
 const stateConfirmed = 4
 
-func (e *entry) sealed() []byte {
+func (b *Book) sealed(e *entry) []byte {
 	l := line{
 		Producer: e.Producer, Hash: e.Hash, Label: []byte(e.Label), Seq: e.seq,
-		Witnessed: e.witnessed, Request: e.request, Unsaved: e.unsaved, AboveHole: e.aboveHole, Made: e.made,
+		Witnessed: e.witnessed, Request: e.request, Unsaved: e.unsaved, AboveHole: e.aboveHole, Clock: e.made,
+	}
+	if e.made != 0 {
+		l.Made = time.Now().Add(e.made - b.clock()).Unix()
 	}
 	if e.confirmed {
 		l.State = stateConfirmed
@@ -60,10 +66,14 @@ func (e *entry) sealed() []byte {
 	return durable.Seal(l)
 }
 
-func (l line) entry() entry {
+func (b *Book) entryOf(l line) entry {
+	if l.Clock == 0 && l.Made != 0 {
+		l.Clock = b.clock() - time.Since(time.Unix(l.Made, 0))
+	}
+	made := min(l.Clock, b.clock()) // the store may be a new or a restored one
 	return entry{
 		Content: Content{l.Producer, l.Hash, string(l.Label)}, seq: l.Seq, confirmed: l.State == stateConfirmed,
-		witnessed: l.Witnessed, request: l.Request, unsaved: l.Unsaved, aboveHole: l.AboveHole, made: l.Made,
+		witnessed: l.Witnessed, request: l.Request, unsaved: l.Unsaved, aboveHole: l.AboveHole, made: made,
 	}
 }
 
@@ -83,7 +93,7 @@ func (b *Book) load(text []byte) error {
 			clear(b.keys)
 			return err
 		}
-		b.ledgerOf(l.Producer).restore(l.entry())
+		b.ledgerOf(l.Producer).restore(b.entryOf(l))
 		b.file.lines++
 	}
 	for _, l := range b.keys {
@@ -136,7 +146,7 @@ func (b *Book) save(e entry) {
 		b.replace()
 		return
 	}
-	f.lines, f.unwritten = f.lines+1, append(f.unwritten, e.sealed()...)
+	f.lines, f.unwritten = f.lines+1, append(f.unwritten, b.sealed(&e)...)
 }
 
 // write adds the unwritten lines to the file. One that is stale gets them when it is rewritten.
@@ -214,7 +224,7 @@ func (b *Book) rewrite() error {
 	return durable.ReplaceFrom(b.file.path, func(w io.Writer) error {
 		out := bufio.NewWriter(w)
 		for _, e := range all {
-			_, _ = out.Write(e.sealed()) // Flush returns the error
+			_, _ = out.Write(b.sealed(e)) // Flush returns the error
 		}
 		return out.Flush()
 	})

@@ -26,8 +26,8 @@ func ContentOf(h *block.Header) Content { return Content{h.Producer, h.Hash, h.L
 type entry struct {
 	Content
 	seq uint64
-	// made is when the entry was made, in seconds since 1970, or 0 if that is not known.
-	made int64
+	// made is when the entry was made, by the store's clock, or 0 if that is not known.
+	made time.Duration
 	// request is the ID of the request that made the block, if it had one.
 	request string
 	// witnessed says that the book saw that request.
@@ -44,9 +44,12 @@ type entry struct {
 }
 
 // recent reports whether other nodes still keep a block that was made then, even if this node's history begins above it.
-func (b *Book) recent(made int64) bool {
-	return time.Since(time.Unix(made, 0)) < b.store.Window()+b.store.Grace()
+func (b *Book) recent(made time.Duration) bool {
+	return made != 0 && b.clock()-made < b.store.Window()+b.store.Grace()
 }
+
+// clock returns the time for a new entry. It stands while the node is down, which can only lengthen a doubt.
+func (b *Book) clock() time.Duration { return max(b.store.Clock(), 1) }
 
 func compareEntries(a, b *entry) int {
 	return cmp.Or(cmp.Compare(a.seq, b.seq), bytes.Compare(a.Hash[:], b.Hash[:]), cmp.Compare(a.Label, b.Label))

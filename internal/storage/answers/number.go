@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -168,7 +167,7 @@ func (b *Book) reserve(l *ledger, r Request, seq uint64) {
 		l.unsettled = append(l.unsettled, unsettled{r.Content, seq, r.Attempt})
 	}
 	b.record(entry{
-		Content: r.Content, seq: seq, made: time.Now().Unix(), request: r.ID,
+		Content: r.Content, seq: seq, made: b.clock(), request: r.ID,
 		witnessed: true, unsaved: r.Attempt != nil, aboveHole: l.accounted < seq,
 	})
 }

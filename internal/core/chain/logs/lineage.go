@@ -126,14 +126,12 @@ func (ls *Set) BranchOf(l *Log, h *block.Header) (b Branch) {
 	if first > 1 && first <= h.Seq {
 		floor = first // the node cannot tell what was replaced below it
 	}
-	for h != nil && h.Seq >= floor && len(b.Stretches) <= wire.MaxStretches {
+	for h != nil && h.Seq >= floor {
 		s := wire.Stretch{Block: h.Ref(), First: floor, Last: h.Seq}
 		if h.Seq <= l.Through {
 			s.First = max(floor, ls.linkedFrom(h, first))
 		}
-		if len(b.Stretches) < wire.MaxStretches {
-			s.First = ls.unreplacedFrom(l, h, s.First)
-		}
+		s.First = ls.unreplacedFrom(l, h, s.First)
 		if b.Stretches = append(b.Stretches, s); s.First == floor {
 			break
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -95,6 +96,7 @@ type publisher struct {
 	abandoned int              // calls of the signer that timed out and have not returned
 	outlining bool             // a call of the signer for an outline has not returned
 	rate      limits.Allowance
+	overRate  bool            // the last draft did not fit, so hints must leave the rate to its retry
 	last      *block.Header   // the last block that this run published
 	damaged   []*block.Header // its blocks that the disk has lately lost, which their bytes can restore
 	shown     []*block.Header // its genuine headers that peers have lately sent, and that were not held
@@ -109,6 +111,7 @@ type publisher struct {
 	topAtStart   uint64         // the highest number in the store when this run began
 	topAtPublish uint64         // the highest number when this run last saved a block of its own, which a replacement lies below
 	savers       []*peer.Peer   // the latest few that have sent their own receipts
+	covered      wire.Stretch   // the highest one below a confirmed block's own
 	unfound      unfound
 	forgone      uint64       // the operator does without the skipped blocks up to this number
 	searched     []*peer.Peer // those that have had their turn at a repeated request

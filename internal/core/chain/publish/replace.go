@@ -3,6 +3,7 @@ package publish
 import (
 	"fmt"
 
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -13,6 +14,16 @@ const MaxSigned = store.MaxVersions / 3
 
 // errVersions refuses a replacement that could keep a confirmed version from some node.
 var errVersions = fmt.Errorf("%w, in as many versions as a node signs (%d)", ErrOtherBytes, MaxSigned)
+
+// errFewPeers refuses one that could do so together with those signed beyond a partition.
+var errFewPeers = fmt.Errorf("%w: too few of its peers answer for it to sign yet another version of that number", ErrNotReady)
+
+// mayAddVersion reports whether enough peers have been heard since a draft came. Each side of a partition has its share of the
+// further versions that nodes take, so all sides together stay within those. A first replacement needs nobody.
+func (ks *Keys) mayAddVersion(l *logs.Log, d *draft, seq uint64) bool {
+	held := len(ks.node.Store.Versions(l.Key, seq))
+	return held <= 1 || float64(held) <= (store.MaxVersions-1)*ks.memory.HeardShare(d.called)
+}
 
 // repeats reports whether a draft stands for a known header that has its number, bytes and label. If that block has been
 // replaced, its bytes may replace it in their turn, and a late retry does not bring it back from being lost.

@@ -64,7 +64,7 @@ func (ks *Keys) countUnconfirmed(p *publisher) int {
 	}
 	earlier := min(p.topAtStart, p.pending[0].header.Seq-1)
 	settled := max(ks.confirmedThrough(p), ks.node.Store.Base(p.Key)-1)
-	return local.Count(p.pending, func(b *pending) bool { return !ks.logs.Replaced(b.header) }) + int(earlier-min(earlier, settled))
+	return local.Count(p.pending, func(b *pending) bool { return !b.again && !ks.logs.Replaced(b.header) }) + int(earlier-min(earlier, settled))
 }
 
 // Status describes the keys now.

@@ -44,10 +44,14 @@ func (ks *Keys) mayHaveExpired(p *publisher, seq uint64) bool {
 	return len(versions) == 0 || slices.ContainsFunc(versions, ks.logs.PastWindow)
 }
 
-// OverdueKeys returns the keys with an overdue block below their head. Their peers' bases tell whether it is stranded.
+// OverdueKeys returns the keys with an overdue block below their head or past the window. Their peers' bases tell whether it is stranded.
 func (ks *Keys) OverdueKeys() (names []wire.Producer) {
 	for _, p := range ks.keys {
-		if len(p.pending) > 0 && p.pending[0].overdue(ks.node.Now()) && p.pending[0].header.Seq < ks.node.Store.Head(p.Key) {
+		i := slices.IndexFunc(p.pending, func(b *pending) bool { return !b.again || len(b.reports) > 0 })
+		if i < 0 || !p.pending[i].overdue(ks.node.Now()) {
+			continue
+		}
+		if h := p.pending[i].header; h.Seq < ks.node.Store.Head(p.Key) || ks.logs.PastWindow(h) {
 			names = append(names, wire.ProducerOf(p.Key))
 		}
 	}
@@ -94,11 +98,13 @@ func (ks *Keys) giveUpStranded(p *publisher) {
 		passed := seq < max(base, below) ||
 			seq < ks.confirmedThrough(p) && slices.ContainsFunc(ks.node.Store.Between(p.Key, seq, seq+1), ks.logs.PastWindow)
 		if len(b.reports) > 0 && (pruned || passed && b.overdue(ks.node.Now())) {
-			outcome := ks.progress(p, b.header, false)
-			outcome.Err = ErrExpired
+			outcome := ks.progress(p, b.header, b.again)
+			if !b.again {
+				outcome.Err = ErrExpired
+			}
 			b.tell(outcome)
 		}
-		if pruned {
+		if pruned && !b.again {
 			ks.node.Env.Count("drop_publish_expired")
 		}
 		return pruned

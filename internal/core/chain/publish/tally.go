@@ -13,7 +13,7 @@ import (
 // tally is the receipts that one block has got.
 //
 // Invariant: no peer makes a tally reach more than one replica by itself, unless the operator has named it
-// as a sentry, or as a bootstrap node and no other contact answers.
+// as a sentry, or as a bootstrap node and the node has known of no other reachable one.
 // A relay can invent the receipts that it passes on, and signatures would not help, since keys are free.
 type tally struct {
 	direct  []holder

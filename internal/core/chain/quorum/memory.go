@@ -98,8 +98,11 @@ func (mem *Memory) Recall() {
 // takeMemory takes a list as the store keeps it, in which the node itself has no address.
 func (mem *Memory) takeMemory(peers []store.Peer) {
 	mem.others = slices.DeleteFunc(slices.Clone(peers), func(p store.Peer) bool { return !p.Addr.IsValid() })
-	mem.self = len(mem.others) < len(peers)
+	mem.self, mem.several = len(mem.others) < len(peers), mem.several || len(mem.others) > 1
 }
+
+// KnewSeveral reports whether the memory has had more than one other node at any time in this run.
+func (mem *Memory) KnewSeveral() bool { return mem.several }
 
 // Full reports whether the memory has no room for another node.
 func (mem *Memory) Full() bool { return len(mem.others)+local.One(mem.self) == maxRemembered }
@@ -156,6 +159,13 @@ func (mem *Memory) Majority() (peers []*peer.Peer, most int) {
 func (mem *Memory) CutOff() bool {
 	peers, most := mem.Majority()
 	return 1+len(peers)-local.Count(peers, (*peer.Peer).Suspect) < most
+}
+
+// HeardShare returns the part of the network that this node and the peers heard since a time make up.
+func (mem *Memory) HeardShare(since env.Time) float64 {
+	peers, _ := mem.Majority()
+	heard := local.Count(peers, func(p *peer.Peer) bool { return p.Heard >= since })
+	return float64(1+heard) / float64(1+max(len(peers), len(mem.others)))
 }
 
 // Remember adds the node's peers to its memory.

@@ -31,6 +31,7 @@ type Memory struct {
 
 	others  []store.Peer // replaced, never changed
 	self    bool         // this node is one of them
+	several bool         // there have been two others or more in this run
 	seen    map[ident.Key]env.Time
 	revised env.Time
 	reviser *env.Timer

@@ -3,6 +3,7 @@ package larkcast
 import (
 	"cmp"
 	"crypto"
+	"crypto/ed25519"
 	"log/slog"
 	"math"
 	"net/netip"
@@ -66,6 +67,10 @@ type Config struct {
 	// One for the node's own key, such as a [Guard] around it, signs that key's blocks and votes in its place.
 	// One that is not an ed25519.PrivateKey may be slow or fail, and must be safe for concurrent use.
 	Signers []crypto.Signer
+	// SignHints has signers that the node must call sign hints and lists of spans too, so that their blocks get a head start.
+	// It is off because a header can wait behind such a message in a signer that is slow to refuse it. Turn it on if yours
+	// signs them promptly (journal/bugs/slow-outline-fails-the-publish.md). A key in memory, guarded or not, needs no setting.
+	SignHints bool
 	// Pool, if set, is the application's mempool, from which the node rebuilds most of a block that has [Draft.Known].
 	Pool Pool
 	// PoolSize, if set, is the bytes for a pool of the node's own, beside Pool. [Node.AddToPool] fills it, and so does each message that a
@@ -183,6 +188,11 @@ func (c Config) signers() ([]signer.Signer, error) {
 		if signers[i], err = signer.New(private); err != nil {
 			return nil, errorOf(ErrInvalid, "signer %d: %w", i+1, err)
 		}
+		if guard, ok := private.(*Guard); ok {
+			private = guard.private
+		}
+		_, inMemory := private.(ed25519.PrivateKey)
+		signers[i].NoHints = !inMemory && !c.SignHints
 		if first := slices.IndexFunc(signers, func(s signer.Signer) bool { return s.Key == signers[i].Key }); first < i {
 			return nil, errorOf(ErrInvalid, "signers %d and %d have the same key: give each key once", first+1, i+1)
 		}

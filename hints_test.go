@@ -49,6 +49,7 @@ func TestHintsPassAGuardAndOutliveNoAbandonedDraft(t *testing.T) {
 	producer, reader, keys := net.Members[0], net.Members[1], net.ListProducers(2)
 	guard, err := larkcast.CreateGuard(filepath.Join(t.TempDir(), "guard"), keys[0])
 	must(t, err)
+	producer.Config.SignHints = true
 	producer.Config.Signers = []crypto.Signer{guard, choosySigner{keys[1]}}
 	net.StartAll()
 	guarded, body := larkcast.Draft{Producer: larkcast.Key(keys[0][32:])}, nodetest.Random(500_000)

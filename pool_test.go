@@ -104,6 +104,7 @@ func TestAGuardSignsAListAndASignerThatWillNotStillPublishes(t *testing.T) {
 	guard, err := larkcast.CreateGuard(filepath.Join(t.TempDir(), "guard"), ed25519.NewKeyFromSeed(nodetest.Random(32)))
 	must(t, err)
 	m := net.Members[0]
+	m.Config.SignHints = true
 	m.Config.Signers = []crypto.Signer{guard, headersOnly{ed25519.NewKeyFromSeed(nodetest.Random(32))}}
 	var keys []larkcast.Key
 	for _, s := range m.Config.Signers {

@@ -42,3 +42,12 @@ A reviewer (a model) tried these.
 - **Several sentries.** The argument assumes one, but any of them is believed after 400 ms, however many there are. It extends: an honest sentry that is slow looks like one whose disk is full, and that must not stop confirmations. A longer wait would only narrow the case.
 - **A lying bootstrap node.** The argument does not cover it. A producer could stay pending, as it does for any other relay, and 92772d5 did while a second contact answered. Trusting it is a choice, which lets a small network confirm through its one reachable node.
 - **The lying sentry had no test left.** `TestABlockThatALyingSentryConfirmedSpreadsThroughTheNextSentry` shows that the block spreads later, if its producer's disk lasts.
+
+## The last contact that answers
+
+An independent tester (a model) pointed out that silence was enough: once a producer's other contacts were suspect, its bootstrap node could invent every receipt.
+Its word alone now counts only if the producer's memory has had no other reachable node in this run. The cost is that such a producer's publishes stay pending until a second reachable node is back.
+Sentries stay trusted, since needing two would stop every publish while one is down.
+
+`TestABootstrapNodeThatIsTheLastContactLeftCannotInventReceipts` and `TestABootstrapNodesWordCountsOnceAnotherContactHasTheBlock` replace two tests that pinned the old rule.
+`TestReceiptsThroughOnePeerCountIfTheOperatorNamedIt` now has a network with one reachable node.

@@ -20,7 +20,9 @@ var ErrFailed = errors.New("the signer failed")
 
 // Signer is one Ed25519 key.
 type Signer struct {
-	Key     ident.Key
+	Key ident.Key
+	// NoHints says that it is to be asked for neither hints nor outlines.
+	NoHints bool
 	private crypto.Signer
 }
 
@@ -33,11 +35,13 @@ func New(private crypto.Signer) (Signer, error) {
 	if !ok || len(public) != ed25519.PublicKeySize {
 		return Signer{}, fmt.Errorf("its public key is a %T, not an ed25519.PublicKey", private.Public())
 	}
-	return Signer{ident.Key(public), private}, nil
+	return Signer{Key: ident.Key(public), private: private}, nil
 }
 
 // Of returns the signer of a key in memory.
-func Of(private ed25519.PrivateKey) Signer { return Signer{ident.KeyOf(private), private} }
+func Of(private ed25519.PrivateKey) Signer {
+	return Signer{Key: ident.KeyOf(private), private: private}
+}
 
 // InMemory returns the private key, or nil if signing is a call that may wait or fail.
 func (s Signer) InMemory() ed25519.PrivateKey {

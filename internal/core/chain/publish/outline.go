@@ -20,7 +20,7 @@ func (ks *Keys) signWithOutline(p *publisher, d *draft, answered func() (inTime 
 	e, list := ks.node.Env, d.list
 	var open, outlined bool
 	onOutline := func() {}
-	if list != nil && !p.outlining { // so hints and outlines that hang leave a sidecar's signer a request for headers
+	if list != nil && !p.NoHints && !p.outlining { // so hints and outlines that hang leave a sidecar's signer a request for headers
 		open, p.outlining = true, true
 		p.Sign(e, ks.node.Suite, listing.Signed(&list.Outline, d.header), func(sig block.Signature, refusal error) {
 			if p.outlining = false; open {

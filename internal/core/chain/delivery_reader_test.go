@@ -383,7 +383,7 @@ func (s *subscriber) holdBack(h *block.Header) time.Duration {
 // archivedAway reports whether such a block was fetched from before its node's history. Streams hold it back for good.
 func (s *subscriber) archivedAway(h *block.Header) bool {
 	archived := func(b position.Block) bool { return b.Archived && b.SameBlock(h) }
-	return s.holdBack(h) > 0 && slices.ContainsFunc(s.at.Store.History(h.Producer)(h.Seq, h.Seq), archived)
+	return s.holdBack(h) > 0 && slices.ContainsFunc(s.at.Store.History(h.Producer).Between(h.Seq, h.Seq), archived)
 }
 
 // wantAll checks that the reader has every confirmed block, and all else that its node holds.

@@ -95,7 +95,7 @@ func (c *Consumer) Verify(h *block.Header) {
 // Astray reports whether the consumer stands above held blocks, at one that may be of another network or branch.
 func (c *Consumer) Astray(producer ident.Key, node Node) bool {
 	m, evidence := c.marks[producer], node.Evidence(producer)
-	return evidence.Astray(m) && len(evidence.History(0, m.Seq)) > 0
+	return evidence.Astray(m) && len(evidence.History.Outline(0, m.Seq, nil)) > 0
 }
 
 // fallbacksFor returns the marks to keep beside those that the consumer moves to.

@@ -33,13 +33,11 @@ func newNode(t *testing.T, held ...store.Item) *node {
 }
 
 func (n *node) Evidence(ident.Key) position.Evidence {
-	history := func(first, last uint64) []position.Block {
-		held := st.History(n.held...)(first, last)
-		for i := range held {
-			held[i].Archived = held[i].Seq <= n.archived
-		}
-		return slices.DeleteFunc(held, func(b position.Block) bool { return b.Seq == n.pruned })
+	history := st.History(n.held...)
+	for i := range history {
+		history[i].Archived = history[i].Seq <= n.archived
 	}
+	history = slices.DeleteFunc(history, func(b position.Block) bool { return b.Seq == n.pruned })
 	return position.Evidence{History: history, Network: position.NetworkOf(network), Reach: uint64(len(chain))}
 }
 

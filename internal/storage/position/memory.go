@@ -75,7 +75,7 @@ func (r *Reader) remember(p Position, accepted bool) {
 		return
 	}
 	r.memory.contested.add(r.id(p), accepted)
-	for _, b := range r.history(p.Seq, p.Seq) {
+	for _, b := range r.history.Between(p.Seq, p.Seq) {
 		if other := (Position{b.Producer, b.Seq, b.Hash}); r.Handed(other) {
 			r.memory.contested.add(r.id(other), r.accepted(other))
 		}

@@ -44,7 +44,7 @@ func (r *Reader) Changed(saved []uint64, serial uint64) {
 		}
 	}
 	for _, first := range [...]uint64{r.summary.first, r.hidden, r.firstDoubtful} {
-		if first != 0 && len(r.history(first, first)) == 0 {
+		if first != 0 && len(r.history.Between(first, first)) == 0 {
 			r.from = 0 // pruning has outdated it
 		}
 	}
@@ -56,8 +56,8 @@ func (r *Reader) Owed() (_ *block.Header, possible bool) {
 	if r.view == nil && !r.lookNear() {
 		r.lookAtAll(r.Seq + 1)
 	}
-	for _, b := range r.view.blocks[r.view.search(r.from):] {
-		if b.Seq <= r.Seq && b.owed() {
+	for i := r.view.search(r.from); i < len(r.view.blocks); i++ {
+		if b := r.reach(i); b.Seq <= r.Seq && b.owed() {
 			r.from = b.Seq
 			return b.Header, b.unproven || b.Seq <= r.vague
 		}
@@ -76,7 +76,7 @@ func (r *Reader) Orphans() (parents []Position, unheld []uint64) {
 		if seq <= 1 {
 			continue
 		}
-		children := r.history(seq, seq)
+		children := r.history.Between(seq, seq)
 		if len(children) == 0 {
 			if r.began < seq-1 && seq <= b.last && b.rooted != seq {
 				unheld = append(unheld, seq)
@@ -90,7 +90,7 @@ func (r *Reader) Orphans() (parents []Position, unheld []uint64) {
 		}
 		for _, child := range children {
 			named := func(held Block) bool { return held.Hash == child.Prev }
-			if child.Prev != (ident.Hash{}) && !slices.ContainsFunc(r.history(seq-1, seq-1), named) {
+			if child.Prev != (ident.Hash{}) && !slices.ContainsFunc(r.history.Between(seq-1, seq-1), named) {
 				parents = append(parents, Position{child.Producer, seq - 1, child.Prev})
 				b.rooted = 0
 			}
@@ -165,24 +165,31 @@ func (r *Reader) Doubtful() (first, last uint64) { return r.firstDoubtful, r.las
 // StopWaiting makes the Doubtful blocks owed.
 func (r *Reader) StopWaiting() { r.from, r.view, r.impatient = 0, nil, true }
 
-// look judges the held blocks from first to last.
-func (r *Reader) look(first, last uint64) {
-	r.view = r.judge(r.history, first, last)
-	for i := range r.view.blocks {
-		b := &r.view.blocks[i]
-		b.taken = b.taken || r.handed(b)
-	}
+// look judges the held blocks from first to last. It folds none of the numbers that are given as near.
+func (r *Reader) look(first, last uint64, near ...uint64) {
+	r.view = r.judge(r.history, first, last, append(near, r.doneSeq)...)
+	r.recall(r.view.blocks)
 	r.rememberProven()
-	if !r.forgot {
-		return
-	}
+}
+
+// recall marks those of the view's blocks as taken of which the stream knows more than its mark.
+func (r *Reader) recall(blocks []verdict) {
 	isNew := func(b verdict) bool { return b.Serial > r.doneSerial }
-	done := r.view.between(first, min(r.doneSeq, r.vague))
-	for i := range done {
-		b := &done[i]
+	for i := range blocks {
+		b := &blocks[i]
+		done := r.forgot && b.Seq <= min(r.doneSeq, r.vague) && !isNew(*b)
 		newlyContested := b.assumed && slices.ContainsFunc(r.view.between(b.Seq, b.Seq+1), isNew)
-		b.taken = b.taken || !isNew(*b) && !newlyContested
+		b.taken = b.taken || done && !newlyContested || r.handed(b)
 	}
+}
+
+// reach returns the view's next block, at an index. If the one before is taken, that may be the first of a fold.
+func (r *Reader) reach(i int) *verdict {
+	if before := len(r.view.blocks); i > 0 && r.view.blocks[i-1].taken {
+		r.view.unfold(r.history, i)
+		r.recall(r.view.blocks[i : i+len(r.view.blocks)-before])
+	}
+	return &r.view.blocks[i]
 }
 
 // lookNear judges only the blocks that may be owed, with their parents, and reports whether that settles them.
@@ -196,11 +203,11 @@ func (r *Reader) lookNear() bool {
 }
 
 // lookAtAll judges every held block up to a number.
-func (r *Reader) lookAtAll(last uint64) {
-	r.look(0, last)
+func (r *Reader) lookAtAll(last uint64, near ...uint64) {
+	r.look(0, last, near...)
 	r.from, r.hidden, r.firstDoubtful, r.lastDoubtful = 0, 0, 0, 0
-	for i := range r.view.blocks {
-		b := &r.view.blocks[i]
+	for i := 0; i < len(r.view.blocks); i++ {
+		b := r.reach(i)
 		if b.doubtful && r.impatient {
 			b.hidden = false
 		}
@@ -226,7 +233,7 @@ func (r *Reader) Take(h *block.Header, network Network) {
 		r.lookAtAll(r.Seq + 1)
 	}
 	next, unnamed := h.Seq > r.Seq, r.main().ref == 0
-	versions := r.history(h.Seq, h.Seq)
+	versions := r.history.Between(h.Seq, h.Seq)
 	rejected := slices.ContainsFunc(versions, func(held Block) bool { return held.Rejected && held.SameBlock(h) })
 	r.remember(Position{h.Producer, h.Seq, h.Hash}, !rejected)
 	r.take(Block{Header: h, Lineage: h.Lineage(), Rejected: rejected}, versions, network)

@@ -1,6 +1,10 @@
 package position
 
-import "time"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 // ageSlack covers the time in transit that a block's age leaves out, and the lag of a store's clock.
 const ageSlack = time.Minute
@@ -25,7 +29,12 @@ type Taken struct{ seq, serial uint64 }
 // judge returns the verdicts on the held blocks up to a mark.
 func (e Evidence) judge(m Mark) []verdict {
 	t := m.tree()
-	blocks := t.judge(e.History, 0, m.Seq+1).between(0, m.Seq)
+	near := []uint64{e.Taken.seq}
+	if e.Taken.seq > 0 {
+		saved, _ := e.History.SavedSince(e.Taken.serial)
+		near = append(near, slices.DeleteFunc(saved, func(seq uint64) bool { return seq > e.Taken.seq })...)
+	}
+	blocks := t.judge(e.History, 0, m.Seq+1, near...).between(0, m.Seq)
 	for i := range blocks {
 		b := &blocks[i]
 		b.taken = b.taken || b.Seq <= e.Taken.seq && b.Serial <= e.Taken.serial && !b.assumed
@@ -81,12 +90,17 @@ func (e Evidence) Released(m Mark) (through uint64, taken Taken) {
 		e.Verified = m.Seq
 	}
 	taken.seq = m.Seq
-	for _, b := range blocks {
-		if taken.serial = max(taken.serial, b.Serial); !b.taken {
+	_, taken.serial = e.History.SavedSince(math.MaxUint64)
+	doubted := func(b Block) bool { return !e.presumesTaken(b) }
+	for i, b := range blocks {
+		if !b.taken {
 			taken.seq = min(taken.seq, b.Seq-1)
 		}
-		if b.owed() || b.hidden && astray && b.Seq > borneOut || b.doubtful && !b.taken && !e.presumesTaken(b.Block) {
+		if b.owed() || b.hidden && astray && b.Seq > borneOut {
 			return b.Seq - 1, taken
+		}
+		if b.doubtful && !b.taken && doubted(b.Block) {
+			return Lowest(e.History, blocks[max(i-1, 0)].Block, b.Block, doubted).Seq - 1, taken
 		}
 		through = b.Seq
 	}

@@ -28,18 +28,28 @@ func (p place) compare(other place) int {
 }
 
 // add takes in the block at an index of a view, unless the one before has the same body.
+// A block's lineage stands for its ancestors, so it takes its parent's place in the digest, and folds change nothing.
 func (s *summary) add(v *view, i int) {
 	b := &v.blocks[i]
 	twin := i > 0 && v.blocks[i-1].Seq == b.Seq && v.blocks[i-1].Hash == b.Hash
 	if twin {
 		return
 	}
-	text := binary.BigEndian.AppendUint64(make([]byte, 0, 8+Size), s.digest)
-	if b.corrects {
-		text = append(text, 1) // a summary from before the correction must not cover it
+	digest := s.digest
+	if i > 0 && placeOf(v.blocks[i-1].Block) == s.last && (b.Folded || b.Parent != 0 && b.Follows(v.blocks[i-1].Header)) {
+		digest ^= sumOf(v.blocks[i-1].Seq, uint64(v.blocks[i-1].Lineage))
+	} else {
+		digest = sumOf(0, digest)
 	}
-	sum := sha256.Sum256(Position{Seq: b.Seq, Hash: b.Hash}.Append(text))
-	*s = summary{first: cmp.Or(s.first, b.Seq), last: placeOf(b.Block), digest: binary.BigEndian.Uint64(sum[:])}
+	if b.corrects {
+		digest = sumOf(0, ^digest) // a summary from before the correction must not cover it
+	}
+	*s = summary{first: cmp.Or(s.first, b.Seq), last: placeOf(b.Block), digest: digest ^ sumOf(b.Seq, uint64(b.Lineage))}
+}
+
+func sumOf(a, b uint64) uint64 {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), a), b))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // apply marks the blocks that a summary covers as taken, if the view has exactly those. A summary leaves out the hidden
@@ -70,7 +80,7 @@ func (s *summary) extend(v *view, last uint64) {
 	for i := v.search(covered.seq); i < len(v.blocks) && v.blocks[i].Seq <= last; i++ {
 		switch b := &v.blocks[i]; {
 		case placeOf(b.Block).compare(covered) <= 0:
-		case b.owed() || b.hidden && b.doubtful && v.waited:
+		case b.owed() || b.Folded && !b.proven && !b.hidden || b.hidden && b.doubtful && v.waited:
 			return
 		case !b.hidden:
 			s.add(v, i)

@@ -14,7 +14,11 @@ func (t *tree) followTrail(history History) {
 		return
 	}
 	main, oldest := t.main(), t.oldestOfTrail()
-	v := newView(history, oldest, t.Seq)
+	var shown []uint64
+	for i := range t.trail {
+		shown = append(shown, oldest+uint64(i))
+	}
+	v := newView(history, oldest, t.Seq, shown...)
 	for at := t.name(); at.seq > oldest; {
 		h := v.find(at.seq, at.matches)
 		if h == nil {

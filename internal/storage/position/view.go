@@ -5,30 +5,10 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
-
-// Block is a block that a node holds.
-type Block struct {
-	*block.Header
-	Lineage block.Ref     // the header's, worked out once
-	Saved   time.Duration // on the store's clock
-	Serial  uint64        // rises in the order of saving, within one run
-	// Published is when the block was published at the latest, on the store's clock.
-	Published time.Duration
-	// Archived says that it was fetched from before the node's history, or that its number has expired here.
-	Archived bool
-	// Expired says that it was past the retention already when it was saved.
-	Expired bool
-	// Rejected says that the application has rejected this header.
-	Rejected bool
-}
-
-// History returns the blocks of one producer that a node holds from first to last, by number.
-type History func(first, last uint64) []Block
 
 // verdict is what a mark says of a held block.
 type verdict struct {
@@ -37,6 +17,8 @@ type verdict struct {
 	taken    bool    // the reader has this body under this number
 	assumed  bool    // it would count as taken if its number were not contested
 	corrects bool    // it is a correction
+	// proven says that the blocks of the fold before it are taken too.
+	proven bool
 	// unproven says that a branch passes this number, and the node lacks the headers to tell through which version.
 	unproven bool
 	parted   bool // and that branch is known to differ from the node's blocks nearby
@@ -50,7 +32,7 @@ type verdict struct {
 
 func (b *verdict) owed() bool { return !b.taken && !b.hidden }
 
-// view is a node's blocks from some number on, judged against a tree.
+// view is an outline of a node's blocks from some number on, judged against a tree.
 type view struct {
 	first  uint64
 	blocks []verdict // by number, then by hash, then the accepted first
@@ -58,8 +40,8 @@ type view struct {
 	waited bool      // the summary covers doubtful blocks
 }
 
-func newView(history History, first, last uint64) *view {
-	held := history(first, last)
+func newView(history History, first, last uint64, near ...uint64) *view {
+	held := history.Outline(first, last, near)
 	v := &view{first: first, blocks: make([]verdict, len(held))}
 	for i, b := range held {
 		v.blocks[i].Block = b
@@ -75,9 +57,10 @@ func newView(history History, first, last uint64) *view {
 }
 
 // judge walks back along each branch of a tree, through the held blocks from first to last.
-func (t *tree) judge(history History, first, last uint64) *view {
+// It folds none of the numbers that are given as near.
+func (t *tree) judge(history History, first, last uint64, near ...uint64) *view {
 	t.followTrail(history)
-	v := newView(history, first, last)
+	v := newView(history, first, last, append(t.numbers(), near...)...)
 	for _, b := range t.branches {
 		v.excuse(b, t.began)
 	}
@@ -94,7 +77,51 @@ func (t *tree) judge(history History, first, last uint64) *view {
 		}
 	}
 	t.summary.apply(v)
+	for i := range v.blocks {
+		v.blocks[i].proven = v.blocks[i].taken
+	}
 	return v
+}
+
+// numbers returns those at which a tree's verdicts can change.
+func (t *tree) numbers() []uint64 {
+	numbers := append(make([]uint64, 0, 32), t.vague, t.began, t.summary.first, t.summary.last.seq)
+	for _, b := range t.branches {
+		numbers = append(numbers, b.low, b.first, b.last)
+		for _, a := range b.anchors {
+			numbers = append(numbers, a.seq)
+		}
+	}
+	return numbers
+}
+
+// unfold puts the lowest blocks of the fold before an index into the view, unless the fold is proven.
+func (v *view) unfold(history History, i int) {
+	above := &v.blocks[i]
+	if !above.Folded || above.proven {
+		return
+	}
+	var lowest []Block
+	for lowest = range pages(history, v.blocks[i-1].Seq+1, above.Seq-1) {
+		if len(lowest) > 0 {
+			break
+		}
+	}
+	above.Folded = len(lowest) > 0 && lowest[len(lowest)-1].Seq < above.Seq-1
+	alike := *above
+	alike.taken, alike.by = false, nil
+	v.blocks = slices.Insert(v.blocks, i, slices.Repeat([]verdict{alike}, len(lowest))...)
+	for j, b := range lowest {
+		v.blocks[i+j].Block = b
+	}
+}
+
+// beforeFold returns the block below the fold that ends in a held number, or nil if none does.
+func (v *view) beforeFold(seq uint64) *verdict {
+	if i := v.search(seq); i < len(v.blocks) && v.blocks[i].Folded {
+		return &v.blocks[i-1]
+	}
+	return nil
 }
 
 // search returns the index of the first block whose number is seq or more.
@@ -227,6 +254,10 @@ func (v *view) walk(b *branch, hash ident.Hash) {
 			at = name{anchor: v.bridge(b, at)}
 			continue
 		}
+		if below := v.beforeFold(at.seq); below != nil {
+			at = name{anchor{below.Seq, short(below.Lineage)}, below.Hash}
+			continue
+		}
 		at = name{anchor{at.seq - 1, short(h.Parent)}, h.Prev}
 		if at.ref == 0 {
 			at.ref = b.anchorAt(at.seq)
@@ -318,6 +349,9 @@ func (v *view) bridge(b *branch, lacking name) anchor {
 		held := &between[i]
 		parted := unchecked < held.Seq && held.Seq <= partedTo ||
 			partedTo > 0 && v.find(held.Seq-1, func(parent *verdict) bool { return parent.parted && held.Follows(parent.Header) }) != nil
+		if held.Folded {
+			parted = v.beforeFold(held.Seq).parted
+		}
 		held.unproven, held.parted, held.beyond = true, held.parted || parted, held.beyond || beyond
 	}
 	v.parted = v.parted || partedTo > 0

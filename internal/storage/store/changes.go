@@ -1,10 +1,6 @@
 package store
 
-import (
-	"sort"
-
-	"github.com/larkcast/larkcast/internal/proto/ident"
-)
+import "github.com/larkcast/larkcast/internal/proto/ident"
 
 // Changed returns a channel that is closed when a follower may have something new to say.
 // Take it before asking the follower.
@@ -60,12 +56,5 @@ func (s *Store) Serial() uint64 {
 // SavedSince returns the numbers of a producer's blocks that were saved after a serial, and the present serial.
 // It costs in proportion to what it returns.
 func (s *Store) SavedSince(producer ident.Key, serial uint64) (numbers []uint64, present uint64) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	arrivals := s.index.of(producer).arrivals
-	first := sort.Search(len(arrivals), func(i int) bool { return arrivals[i].serial > serial })
-	for _, a := range arrivals[first:] {
-		numbers = append(numbers, a.seq)
-	}
-	return numbers, s.index.serial
+	return s.History(producer).SavedSince(serial)
 }

@@ -41,6 +41,8 @@ func (s *Store) LastBelow(producer ident.Key, seq uint64) *block.Header {
 // knotted reports whether a number that is not unlinked still stops Descend.
 func (h *history) knotted(seq uint64) bool {
 	versions := h.versions(seq)
-	return len(versions) > 1 || len(versions) == 1 &&
-		(versions[0].Header.Replaces || slices.ContainsFunc(h.versions(seq+1), func(next *entry) bool { return next.Header.Parent == 0 }))
+	unlike := func(next *entry) bool {
+		return next.Header.Parent == 0 || next.old != versions[0].old || next.expired != versions[0].expired
+	}
+	return len(versions) > 1 || len(versions) == 1 && (versions[0].Header.Replaces || slices.ContainsFunc(h.versions(seq+1), unlike))
 }

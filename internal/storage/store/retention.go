@@ -225,7 +225,7 @@ func (r *retention) dropThrough(h *history, seq uint64, stays func(*entry) bool)
 func (r *retention) Evidence(producer ident.Key) position.Evidence {
 	h := r.index.of(producer)
 	evidence := position.Evidence{
-		History: h.held(r.window + r.grace), Network: r.network, Reach: r.atPeers[producer].Last,
+		History: held{r, producer, alreadyLocked{}}, Network: r.network, Reach: r.atPeers[producer].Last,
 		Full: r.space.needsRoom(h), Acknowledged: r.Now(),
 	}
 	if h.latest != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -130,9 +131,15 @@ func (f *Follower) beginWait(l *lane) {
 	if held, _ := f.store.RangeFrom(l.Producer, last); !f.store.Ahead(store.Position{Producer: l.Producer, Seq: held.Last + 1}) {
 		return // below its latest header, a key may be signing lost blocks again with their own bytes
 	}
-	for _, h := range f.store.Between(l.Producer, first, last) {
-		// An age leaves out the time in transit, so later blocks get their time to come.
-		if age, _ := f.store.Age(h, now); now-age-f.store.Downtime(h) > passed {
+	later := func(b position.Block) bool {
+		age, _ := f.store.Age(b.Header, now)
+		return now-age-f.store.Downtime(b.Header) > passed
+	}
+	history := f.store.History(l.Producer)
+	doubtful := history.Outline(first, last, nil)
+	for i, b := range doubtful {
+		if later(b) { // An age leaves out the time in transit, so later blocks get their time to come.
+			age, _ := f.store.Age(position.Lowest(history, doubtful[max(i-1, 0)], b, later).Header, now)
 			l.deadline = min(l.deadline, now-age+Patience)
 		}
 	}

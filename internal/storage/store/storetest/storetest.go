@@ -89,15 +89,33 @@ func Marks(items ...store.Item) (marks []store.Mark) {
 	return marks
 }
 
+// Held is a history that folds nothing.
+type Held []position.Block
+
 // History returns the history of a node that holds some blocks.
-func History(items ...store.Item) position.History {
-	var held []position.Block
+func History(items ...store.Item) (held Held) {
 	for i, item := range items {
 		held = append(held, position.Block{Header: item.Header, Lineage: item.Header.Lineage(), Serial: uint64(i + 1)})
 	}
-	return func(first, last uint64) []position.Block {
-		return slices.DeleteFunc(slices.Clone(held), func(b position.Block) bool { return b.Seq < first || b.Seq > last })
+	return held
+}
+
+// Between returns the blocks from first to last.
+func (h Held) Between(first, last uint64) []position.Block {
+	return slices.DeleteFunc(slices.Clone(h), func(b position.Block) bool { return b.Seq < first || b.Seq > last })
+}
+
+// Outline is Between.
+func (h Held) Outline(first, last uint64, _ []uint64) []position.Block { return h.Between(first, last) }
+
+// SavedSince returns the numbers of the blocks after a serial, and the last serial.
+func (h Held) SavedSince(serial uint64) (numbers []uint64, present uint64) {
+	for _, b := range h {
+		if present = max(present, b.Serial); b.Serial > serial {
+			numbers = append(numbers, b.Seq)
+		}
 	}
+	return numbers, present
 }
 
 // Taken returns the mark that a node of a network gives to a reader which took some blocks and siblings in this order.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-
-	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
 // This file makes marks for readers that name a block and have no lineage.
@@ -87,10 +85,10 @@ func (m Mark) All(at Position, history History, network Network) Mark {
 // It passes a fold that follows the Position in one step.
 func (r *Reader) takeAll(network Network, match func(Block) bool) {
 	for i := 0; i < len(r.view.blocks); i++ {
-		if b := &r.view.blocks[i]; !b.owed() || !match(b.Block) && (!b.Folded || !r.view.blocks[i-1].taken) {
+		if b := &r.view.blocks[i]; !b.owed() {
 			continue
 		} else if b.Folded && r.view.blocks[i-1].Seq == r.Seq && match(b.Block) {
-			r.main().extend(Block{Header: &block.Header{Seq: b.Seq - 1}, Lineage: b.Parent}, b.Seq-1)
+			r.main().extendToParent(b.Block, b.Seq-1)
 			r.Seq, r.Hash, b.proven = b.Seq-1, b.Prev, true
 		}
 		r.view.unfold(r.history, i)

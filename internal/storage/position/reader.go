@@ -328,6 +328,11 @@ func (r *Reader) link(b Block) *branch {
 
 // branchBefore returns the branch that a block extends, which may be a new one.
 func (r *Reader) branchBefore(b Block) *branch {
+	if below := r.view.beforeFold(b.Seq); below != nil && below.proven {
+		below.by = r.link(below.Block)
+		below.by.extendToParent(b, r.Seq)
+		return below.by
+	}
 	parent := r.view.find(b.Seq-1, func(held *verdict) bool { return held.taken && b.Follows(held.Header) })
 	if parent != nil && parent.by == nil { // the reader has its body from another header, or a forgotten branch
 		parent.by = r.link(parent.Block)

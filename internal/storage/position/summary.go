@@ -39,7 +39,7 @@ func (s *summary) add(v *view, i int) {
 	if i > 0 && placeOf(v.blocks[i-1].Block) == s.last && (b.Folded || b.Parent != 0 && b.Follows(v.blocks[i-1].Header)) {
 		digest ^= sumOf(v.blocks[i-1].Seq, uint64(v.blocks[i-1].Lineage))
 	} else {
-		digest = sumOf(0, digest)
+		digest = sumOf(^b.Seq, digest)
 	}
 	if b.corrects {
 		digest = sumOf(0, ^digest) // a summary from before the correction must not cover it

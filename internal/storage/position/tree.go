@@ -118,6 +118,11 @@ func (b *branch) extend(child Block, head uint64) {
 	b.last, b.ref = child.Seq, short(child.Lineage)
 }
 
+// extendToParent moves the end of a branch over a fold, to the parent of the block above that.
+func (b *branch) extendToParent(above Block, head uint64) {
+	b.extend(Block{Header: &block.Header{Seq: above.Seq - 1}, Lineage: above.Parent}, head)
+}
+
 // absorb makes a branch go on down through the one that ends in the parent of its first block.
 func (b *branch) absorb(below *branch) {
 	above := slices.DeleteFunc(b.anchors, func(a anchor) bool { return a.seq <= below.last })

@@ -60,7 +60,10 @@ func newView(history History, first, last uint64, near ...uint64) *view {
 // It folds none of the numbers that are given as near.
 func (t *tree) judge(history History, first, last uint64, near ...uint64) *view {
 	t.followTrail(history)
-	v := newView(history, first, last, append(t.numbers(), near...)...)
+	if last-first > 2*Margin {
+		near = append(t.numbers(), near...)
+	}
+	v := newView(history, first, last, near...)
 	for _, b := range t.branches {
 		v.excuse(b, t.began)
 	}
@@ -83,9 +86,9 @@ func (t *tree) judge(history History, first, last uint64, near ...uint64) *view 
 	return v
 }
 
-// numbers returns those at which a tree's verdicts can change.
+// numbers returns those at which a tree's verdicts can change, or that it may need as anchors.
 func (t *tree) numbers() []uint64 {
-	numbers := append(make([]uint64, 0, 32), t.vague, t.began, t.summary.first, t.summary.last.seq)
+	numbers := append(anchoredNumbers(t.Seq), t.vague, t.began, t.summary.first, t.summary.last.seq)
 	for _, b := range t.branches {
 		numbers = append(numbers, b.low, b.first, b.last)
 		for _, a := range b.anchors {

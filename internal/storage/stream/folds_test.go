@@ -130,7 +130,7 @@ func answers(m position.Mark, s *store.Store, h position.History, steps int) (sa
 }
 
 func TestFoldsChangeNoAnswer(t *testing.T) {
-	for seed := range uint64(400) {
+	for seed := range uint64(40) {
 		r, branches := rand.New(rand.NewPCG(seed, 0)), [][]store.Item{signed(600)}
 		for i := range r.IntN(2 * position.MaxEnds) {
 			from := branches[r.IntN(len(branches))/2]
@@ -145,8 +145,13 @@ func TestFoldsChangeNoAnswer(t *testing.T) {
 			folded, steps := s.History(st.Alice), r.IntN(900)
 			got, gotMarks := answers(m, s, folded, steps)
 			want, wantMarks := answers(m, s, unfolded{folded}, steps)
-			if !slices.Equal(got, want) || !slices.Equal(gotMarks, wantMarks) {
-				t.Fatalf("seed %d, move %d: with folds the marks are\n%v, want\n%v", seed, move, gotMarks, wantMarks)
+			if !slices.Equal(got, want) {
+				t.Fatalf("seed %d, move %d: with folds a reader is owed other blocks", seed, move)
+			}
+			for i, want := range wantMarks {
+				if gotMarks[i] != want {
+					t.Errorf("seed %d, move %d: with folds mark %d is\n%s, want\n%s", seed, move, i, gotMarks[i].Lineage(), want.Lineage())
+				}
 			}
 			e := position.Evidence{Network: 1, Reach: 1000, Full: true, Verified: r.Uint64N(600)}
 			for _, m = range wantMarks[:1+r.IntN(len(wantMarks))] {

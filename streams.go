@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/tunnel"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/host/streams"
+	"github.com/larkcast/larkcast/internal/host/topics"
 )
 
 // Errors of [Node.Dial] and of a [PeerConn].
@@ -105,7 +106,7 @@ func (n *Node) findProviders(ctx context.Context, service string) (keys []Key, e
 
 func (n *Node) newStreams() *streams.Host {
 	return streams.New(streams.Config{
-		Self: n.key, Do: n.driver.Do,
+		Self: n.key, Do: n.driver.Do, Apart: topics.ServicePrefix,
 		Tunnel: func() *tunnel.Tunnel { return n.core.Tunnel },
 		Count:  func(name env.Counter, count int) { n.driver.Env.Add(name, count) },
 		Offer:  func(services []string) { n.core.Providers.Offer(services) },

@@ -23,6 +23,8 @@ type Service struct {
 	Resumed func()
 	// PeersChanged says that the routing table may have changed.
 	PeersChanged func()
+	// Renewed says that a session has new keys. The peer may have ended it meanwhile, and forgotten all that it kept for it.
+	Renewed func(*peer.Peer)
 	// Closed comes after a peer's last message. The peer's slots are emptied after it.
 	Closed func(*peer.Peer)
 	// Flush comes after a batch of datagrams and calls, before timers fire and anything is sent.
@@ -33,7 +35,7 @@ type Service struct {
 type calls struct {
 	heard                        []func(*peer.Peer, time.Duration)
 	flush, resumed, peersChanged []func()
-	closed                       []func(*peer.Peer)
+	renewed, closed              []func(*peer.Peer)
 }
 
 // with adds a call to a list, unless it is nil.
@@ -54,5 +56,5 @@ func (m *Mesh) Register(s Service) {
 	}
 	c := &m.calls
 	c.heard, c.flush, c.closed = with(c.heard, s.Heard), with(c.flush, s.Flush), with(c.closed, s.Closed)
-	c.resumed, c.peersChanged = with(c.resumed, s.Resumed), with(c.peersChanged, s.PeersChanged)
+	c.resumed, c.peersChanged, c.renewed = with(c.resumed, s.Resumed), with(c.peersChanged, s.PeersChanged), with(c.renewed, s.Renewed)
 }

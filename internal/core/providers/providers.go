@@ -56,6 +56,7 @@ type offer struct {
 	service uint64
 	pause   time.Duration
 	timer   *env.Timer
+	watch   *watch
 }
 
 // New returns a directory that offers nothing.
@@ -81,6 +82,7 @@ func (d *Directory) Offer(services []string) {
 	for _, o := range d.offers {
 		if !slices.Contains(offers, o) {
 			o.timer.Stop()
+			o.watch = nil
 		}
 	}
 	d.offers = offers
@@ -101,12 +103,16 @@ func (d *Directory) announce(o *offer) {
 	}
 	o.timer.Reset(o.pause - time.Duration(d.Env.Rand.Int64N(int64(o.pause/4))))
 	o.pause = min(2*o.pause, renewEvery)
+	w := &watch{Directory: d, offer: o}
+	o.watch = w
 	d.Overlay.Lookup(o.service, holders, func(closest []*peer.Peer) {
 		for _, p := range closest {
 			if p.Abilities.Reads(wire.TypeProvide) {
 				d.Uplink.Send(p, wire.Control, &wire.Provide{Service: o.service})
+				w.holders = append(w.holders, p.Key)
 			}
 		}
+		w.rest()
 	})
 }
 

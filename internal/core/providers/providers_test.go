@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/mesh"
 	"github.com/larkcast/larkcast/internal/core/mesh/meshtest"
+	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -89,6 +90,40 @@ func TestTheHoldersOfAPopularServiceGetNoMoreCallersThanOthers(t *testing.T) {
 	}
 	if callers < 7*holders || callers > 14*holders {
 		t.Errorf("the holders came first %d times, and their share is %d", callers, 10*holders)
+	}
+}
+
+func TestRecordsOutlastTheRestartOfAllTheirHolders(t *testing.T) {
+	for _, apart := range []time.Duration{0, time.Second, 10 * time.Second} {
+		w := meshtest.New()
+		nodes := grow(w, 40)
+		distance := func(n *node) uint64 { return n.Key.ID().Top() ^ hash("rare") }
+		slices.SortFunc(nodes, func(a, b *node) int { return cmp.Compare(distance(a), distance(b)) })
+		nodes[39].offer("rare")
+		w.Run(260 * time.Second) // its next renewal is over three minutes away
+		for _, n := range nodes[:holders] {
+			n.Restart()
+			w.Run(apart)
+		}
+		w.Run(10 * time.Second)
+		if !slices.ContainsFunc(nodes[:holders], func(n *node) bool { return n.directory.records.all.Len() > 0 }) {
+			t.Errorf("after restarts %v apart, no holder has the record", apart)
+		}
+	}
+}
+
+func TestTheProvidersOfAPopularServiceLeaveItsHoldersAlone(t *testing.T) {
+	w := meshtest.New()
+	nodes := grow(w, 2)
+	nodes[1].offer("popular")
+	w.Run(260 * time.Second)
+	for i := range serviceRecords {
+		nodes[0].directory.records.add(record{hash("popular"), ident.Key{byte(i)}, overlay.Origin(i), nodes[0].Env.Now()})
+	}
+	w.Run(time.Minute)
+	before := nodes[0].directory.answers
+	if w.Run(time.Minute); nodes[0].directory.answers != before {
+		t.Error("the holder is still asked")
 	}
 }
 

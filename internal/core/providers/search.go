@@ -65,26 +65,33 @@ func (s *search) ask(peers []*peer.Peer) {
 		}
 		s.asked = append(s.asked, p)
 		s.open++
-		question := &wire.FindProviders{Nonce: s.Env.Rand.Uint32(), Service: s.service}
-		ask.Ask(s.Asker, p, ask.Question[*wire.Providers]{
-			Send: func() { s.Uplink.Send(p, wire.Control, question) }, Tries: tries, Unanswered: s.end,
-			Answer: func(m *wire.Providers) ask.Outcome {
-				if m.Nonce != question.Nonce {
-					return ask.Unrelated
-				}
-				if m.Self {
-					s.confirmed = append(s.confirmed, p.Key)
-				} else {
-					s.denied = append(s.denied, p.Key)
-				}
-				if !s.Overlay.BehindSentries() { // which could dial none of them
-					s.named = append(s.named, m.Keys...)
-				}
-				s.end()
-				return ask.Complete
-			},
-		})
+		s.inquire(p, s.service, func(m *wire.Providers) {
+			if m.Self {
+				s.confirmed = append(s.confirmed, p.Key)
+			} else {
+				s.denied = append(s.denied, p.Key)
+			}
+			if !s.Overlay.BehindSentries() { // which could dial none of them
+				s.named = append(s.named, m.Keys...)
+			}
+			s.end()
+		}, s.end)
 	}
+}
+
+// inquire asks a peer for a service's providers, and calls one of two functions.
+func (d *Directory) inquire(p *peer.Peer, service uint64, answered func(*wire.Providers), unanswered func()) {
+	question := &wire.FindProviders{Nonce: d.Env.Rand.Uint32(), Service: service}
+	ask.Ask(d.Asker, p, ask.Question[*wire.Providers]{
+		Send: func() { d.Uplink.Send(p, wire.Control, question) }, Tries: tries, Unanswered: unanswered,
+		Answer: func(m *wire.Providers) ask.Outcome {
+			if m.Nonce != question.Nonce {
+				return ask.Unrelated
+			}
+			answered(m)
+			return ask.Complete
+		},
+	})
 }
 
 // end is called once for each thing that is open.

@@ -60,6 +60,8 @@ type Host interface {
 	Left(to *Path, packets int)
 	// NotListening says that the peer has refused a packet.
 	NotListening(*Path)
+	// Renewed says that the session has new keys, so the peer may have forgotten its connections.
+	Renewed(*Path)
 	// Closed says that the session has ended.
 	Closed(*Path)
 }
@@ -127,6 +129,13 @@ func (t *Tunnel) Handle(from *peer.Peer, m wire.Message) {
 		if p := t.paths.Find(from); p != nil && t.Host != nil {
 			t.Host.NotListening(p)
 		}
+	}
+}
+
+// Renewed is that of mesh.Service.
+func (t *Tunnel) Renewed(with *peer.Peer) {
+	if p := t.paths.Find(with); p != nil && t.Host != nil {
+		t.Host.Renewed(p)
 	}
 }
 

@@ -31,6 +31,7 @@ type node struct {
 func (n *node) Rates() (up, down float64)      { return n.up, n.down }
 func (n *node) Left(p *tunnel.Path, count int) { n.unsent[p] -= count }
 func (n *node) NotListening(*tunnel.Path)      { n.refused++ }
+func (*node) Renewed(*tunnel.Path)             {}
 func (n *node) Closed(*tunnel.Path)            { n.closed++ }
 
 func (n *node) Deliver(from *tunnel.Path, _ []byte) tunnel.Fate {

@@ -35,6 +35,7 @@ type remote struct {
 	room        sync.Cond
 	connections int // in either direction, handshakes included
 	dialing     map[*attempt]context.CancelCauseFunc
+	shaking     chan struct{} // holds a token for each of those
 }
 
 func (*remote) Network() string  { return Addr{}.Network() }
@@ -44,7 +45,7 @@ func (r *remote) String() string { return r.name }
 func (h *Host) remoteOf(p *tunnel.Path) *remote {
 	r := h.remotes[p]
 	if r == nil {
-		r = &remote{Path: p, name: p.Key.String(), dialing: map[*attempt]context.CancelCauseFunc{}}
+		r = &remote{Path: p, name: p.Key.String(), dialing: map[*attempt]context.CancelCauseFunc{}, shaking: make(chan struct{}, ownHandshakes)}
 		r.life, r.end = context.WithCancel(h.life)
 		r.room.L, h.remotes[p] = &h.mu, r
 	}
@@ -57,10 +58,13 @@ func (h *Host) Deliver(from *tunnel.Path, data []byte) tunnel.Fate {
 	opens := len(data) == wire.MaxPacket && data[0]&typeBits == initial
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if opens && len(h.config.Expected) > 0 && h.startAccepting() != nil {
+		return tunnel.Dropped
+	}
 	switch r := h.remotes[from]; {
 	case opens && !h.accepting && (r == nil || len(r.dialing) == 0):
 		return tunnel.Refused
-	case !opens && !h.accepting && (r == nil || r.connections == 0): // a caller is owed a stateless reset
+	case !h.reading: // or else a connection that is unknown here is owed a stateless reset
 		return tunnel.Dropped
 	}
 	select {
@@ -89,6 +93,17 @@ func (h *Host) NotListening(p *tunnel.Path) {
 	if r := h.remotes[p]; r != nil {
 		for _, cancel := range r.dialing {
 			cancel(ErrNoService)
+		}
+	}
+}
+
+// Renewed implements tunnel.Host. Each connection that the peer has forgotten then ends.
+func (h *Host) Renewed(p *tunnel.Path) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, c := range h.limits.open {
+		if c.remote.Path == p {
+			c.probeSoon()
 		}
 	}
 }

@@ -2,7 +2,9 @@ package streams
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"net"
 	"slices"
 	"time"
 
@@ -16,7 +18,7 @@ const (
 	// reuseFor is how long a connection without streams is given new ones. The peer may be about to end an older one.
 	reuseFor = idleLimit - keepEvery
 	// probeAfter is how long a new stream waits to be accepted before it probes.
-	probeAfter = 250 * time.Millisecond
+	probeAfter, probeSize = 250 * time.Millisecond, 24
 	// lingerFor is how long the peer alone can keep a connection, to read what was written.
 	lingerFor = 5 * time.Minute
 )
@@ -27,17 +29,21 @@ type connection struct {
 	host    *Host
 	remote  *remote
 	meter   *meter
-	evicted bool
+	pool    string
+	ending  bool // which its context shows only when the last packets have left
 	corked  bool
 	cork    *time.Timer // nil until it first is
 	streams int         // that this end has not closed
 	heard   time.Time   // when a stream was last opened or a keepalive sent, which the peer then also saw
-	window  uint64      // beyond the first
+	// opened counts all its streams, and peerClosed those that the peer says it has closed. Earlier releases do not say.
+	opened, peerClosed uint64
+	peerSays           bool
+	probesOwed         int
 }
 
 // adopt looks after a connection until it ends. The caller holds mu, and is one of running.
-func (h *Host) adopt(conn *quic.Conn, r *remote) *connection {
-	c := &connection{Conn: conn, host: h, remote: r, meter: meterOf(conn.Context()), heard: time.Now()}
+func (h *Host) adopt(conn *quic.Conn, r *remote, service string) *connection {
+	c := &connection{Conn: conn, host: h, remote: r, meter: meterOf(conn.Context()), heard: time.Now(), pool: h.poolOf(service)}
 	if h.limits.open == nil {
 		h.limits.open = map[*quic.Conn]*connection{}
 	}
@@ -47,7 +53,7 @@ func (h *Host) adopt(conn *quic.Conn, r *remote) *connection {
 		_ = c.CloseWithError(codeClosed, "it was unused, a node has stopped, or their session has ended") // it never fails
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		h.limits.release(c, h.now())
+		h.limits.release(c)
 		c.uncork()
 		r.corkers = slices.DeleteFunc(r.corkers, func(other *connection) bool { return other == c })
 	})
@@ -56,17 +62,17 @@ func (h *Host) adopt(conn *quic.Conn, r *remote) *connection {
 
 // evict closes an open connection for a limit. The caller holds mu.
 func (h *Host) evict(c *connection) {
-	c.evicted = true
+	c.ending = true
 	h.running.Go(func() { _ = c.CloseWithError(codeBusy, "a limit is reached") })
 }
 
 // keepAlive returns when the connection or its session has ended, or this end has long had no use for it.
 func (c *connection) keepAlive() {
-	for {
+	for c.probe(); ; {
 		pause, cancel := context.WithTimeout(c.remote.life, keepEvery)
-		var err error
-		for err == nil {
-			_, err = c.ReceiveDatagram(pause) // the peer's keepalives
+		probe, err := c.ReceiveDatagram(pause)
+		for ; err == nil; probe, err = c.ReceiveDatagram(pause) {
+			c.onProbe(probe)
 		}
 		// The connection's context says nothing yet: it ends only when the last packets have had their turn.
 		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
@@ -89,8 +95,53 @@ func (c *connection) keepAlive() {
 
 // probe sends a packet that is long enough to draw a stateless reset. A peer that has dropped the session, as during
 // this node's pause, has no other way to say so: here the session only gets new keys.
+// It also says how many streams this end has closed. It can wait, until the connection ends.
 func (c *connection) probe() {
-	_ = c.SendDatagram(make([]byte, 24)) // if it fails, the connection has ended
+	var b [probeSize]byte
+	c.host.mu.Lock()
+	b[0] = 1
+	binary.BigEndian.PutUint64(b[1:], c.opened-uint64(c.streams))
+	c.host.mu.Unlock()
+	_ = c.SendDatagram(b[:]) // if it fails, the connection has ended
+}
+
+// probeSoon is for a caller that holds the host's mutex.
+func (c *connection) probeSoon() {
+	if c.probesOwed++; c.probesOwed > 1 {
+		return
+	}
+	go func() {
+		for more := true; more; {
+			c.probe()
+			c.host.mu.Lock()
+			c.probesOwed = min(c.probesOwed-1, 1)
+			more = c.probesOwed > 0
+			c.host.mu.Unlock()
+		}
+	}()
+}
+
+func (c *connection) onProbe(b []byte) {
+	if len(b) >= probeSize && b[0] == 1 {
+		c.host.mu.Lock()
+		defer c.host.mu.Unlock()
+		c.peerSays, c.peerClosed = true, max(c.peerClosed, binary.BigEndian.Uint64(b[1:]))
+	}
+}
+
+// idle reports whether closing the connection would take no unread bytes from either end. The caller holds the host's mutex.
+func (c *connection) idle() bool { return c.streams == 0 && (!c.peerSays || c.peerClosed >= c.opened) }
+
+// explain is the host's, and notes an error that has ended the whole connection.
+func (c *connection) explain(err error) error {
+	if err == nil {
+		return nil
+	} else if errors.Is(err, net.ErrClosed) {
+		c.host.mu.Lock()
+		c.ending = true
+		c.host.mu.Unlock()
+	}
+	return c.host.explain(err)
 }
 
 // wrap counts a new stream.
@@ -99,6 +150,7 @@ func (c *connection) wrap(s *quic.Stream) *Stream {
 	c.host.mu.Lock()
 	defer c.host.mu.Unlock()
 	c.streams++
+	c.opened++
 	c.heard = time.Now()
 	return &Stream{stream: s, connection: c}
 }

@@ -1,10 +1,13 @@
 package streams
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -52,14 +55,8 @@ func (h *Host) Dial(ctx context.Context, peer ident.Key, service string) (*Strea
 			return nil, a.err
 		}
 		s, err := a.connection.open(ctx)
-		if errors.Is(err, ErrUnreachable) { // a connection's streams fail before its context ends
-			select {
-			case <-a.connection.Context().Done():
-			case <-ctx.Done():
-			}
-		}
 		// A connection may have ended unnoticed, as when the peer has restarted.
-		if err == nil || retried || !reused || a.connection.Context().Err() == nil {
+		if err == nil || retried || !reused || !a.connection.hasEnded() {
 			return s, err
 		}
 	}
@@ -76,7 +73,7 @@ func (h *Host) attemptFor(to target) (a *attempt, reused bool, err error) {
 	if a != nil && (a.connection == nil || a.connection.usable()) {
 		return a, a.connection != nil, nil
 	}
-	if a == nil && len(h.dialed) >= maxDialed && !h.makeRoom() {
+	if a == nil && !h.makeRoom(h.poolOf(to.service)) {
 		return nil, false, ErrTooMany
 	}
 	a = &attempt{done: make(chan struct{})}
@@ -85,24 +82,38 @@ func (h *Host) attemptFor(to target) (a *attempt, reused bool, err error) {
 	return a, false, nil
 }
 
-// makeRoom closes the dialed connection that has had no stream for longest, if there is one. The caller holds mu.
-func (h *Host) makeRoom() bool {
-	var oldest *connection
-	var its target
+// makeRoom reports whether a pool has room for one more dialed connection, for which it may close an idle one. The caller holds mu.
+func (h *Host) makeRoom(pool string) bool {
+	count, targets := 0, map[*connection]target{}
 	for to, a := range h.dialed {
-		if c := a.connection; c != nil && c.streams == 0 && (oldest == nil || c.heard.Before(oldest.heard)) {
-			oldest, its = c, to
+		if h.poolOf(to.service) == pool {
+			if count++; a.connection != nil {
+				targets[a.connection] = to
+			}
 		}
 	}
-	if oldest != nil {
-		delete(h.dialed, its)
-		h.evict(oldest)
+	if count < maxDialed {
+		return true
 	}
-	return oldest != nil
+	// Failing that, one goes that only its peer holds. Strangers could otherwise stop all of this node's dials.
+	all := slices.Collect(maps.Keys(targets))
+	idle := cmp.Or(leastUsed(all, (*connection).idle), leastUsed(all, func(c *connection) bool { return c.streams == 0 }))
+	if idle != nil {
+		delete(h.dialed, targets[idle])
+		h.evict(idle)
+	}
+	return idle != nil
 }
 
+// usable is called with the host's mutex held.
 func (c *connection) usable() bool {
-	return c.Context().Err() == nil && c.remote.life.Err() == nil && time.Since(c.heard) < reuseFor
+	return !c.ending && c.Context().Err() == nil && c.remote.life.Err() == nil && time.Since(c.heard) < reuseFor
+}
+
+func (c *connection) hasEnded() bool {
+	c.host.mu.Lock()
+	defer c.host.mu.Unlock()
+	return c.ending
 }
 
 // connect ends an attempt.
@@ -125,7 +136,7 @@ func (h *Host) connect(a *attempt, to target) {
 		forget()
 		return
 	}
-	a.connection = h.adopt(conn, r)
+	a.connection = h.adopt(conn, r, to.service)
 	context.AfterFunc(conn.Context(), func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
@@ -181,8 +192,14 @@ func (h *Host) shake(ctx context.Context, a *attempt, r *remote, service string)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(r.life, func() { cancel(fmt.Errorf("%w: the session has ended", ErrUnreachable)) })()
+	select {
+	case r.shaking <- struct{}{}:
+		defer func() { <-r.shaking }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 	h.mu.Lock()
-	r.dialing[a] = cancel
+	r.dialing[a], h.reading = cancel, true
 	r.connections++
 	h.mu.Unlock()
 	conn, err := h.transport.Dial(h.metered(ctx), r, h.tlsFor(service), h.quicFor(-1))
@@ -198,14 +215,15 @@ func (h *Host) shake(ctx context.Context, a *attempt, r *remote, service string)
 
 // open returns a stream once the peer has accepted it.
 func (c *connection) open(ctx context.Context) (*Stream, error) {
+	defer time.AfterFunc(probeAfter, c.probe).Stop()
+	packets := c.ConnectionStats().PacketsReceived
 	stream, err := c.OpenStreamSync(ctx)
-	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) && c.ConnectionStats().PacketsReceived > packets {
 		return nil, errFull
 	} else if err != nil {
-		return nil, c.host.explain(err)
+		return nil, cmp.Or(context.Cause(ctx), c.explain(err))
 	}
 	s := c.wrap(stream)
-	defer time.AfterFunc(probeAfter, c.probe).Stop()
 	stop := context.AfterFunc(ctx, func() { s.Abort(nil) })
 	if err = s.greet(); err == nil {
 		err = s.awaitGreeting()

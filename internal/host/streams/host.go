@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 	"sync"
 	"time"
 
@@ -64,9 +65,13 @@ type Config struct {
 	Count  func(name env.Counter, n int)
 	// Offer is told of all services, whenever they have changed.
 	Offer func(services []string)
+	// Apart, if set, begins the names of services whose connections are limited for each by itself, and take no place from others.
+	Apart string
+	// Expected is the services that are busy, and not absent, while they have no listener.
+	Expected []string
 }
 
-// Host is one node's streams. It implements tunnel.Host, and starts nothing until the first Dial or Listen.
+// Host is one node's streams. It implements tunnel.Host, and starts nothing until the first Dial or Listen, or a call to an expected service.
 type Host struct {
 	config  Config
 	life    context.Context
@@ -85,6 +90,7 @@ type Host struct {
 	dialed    map[target]*attempt
 	listeners map[string]*listener
 	accepting bool // QUIC, which it then does for good
+	reading   bool // QUIC, since it has accepted or dialed
 	limits    limits
 }
 
@@ -134,8 +140,8 @@ func (h *Host) quicFor(incomingStreams int64) *quic.Config {
 	return &quic.Config{
 		Versions: []quic.Version{quic.Version1}, InitialPacketSize: wire.MaxPacket, DisablePathMTUDiscovery: true,
 		MaxIdleTimeout: idleLimit, EnableDatagrams: true, MaxIncomingStreams: incomingStreams, MaxIncomingUniStreams: -1,
-		InitialStreamReceiveWindow: streamWindow, MaxStreamReceiveWindow: maxWindow / 2,
-		InitialConnectionReceiveWindow: firstWindow, MaxConnectionReceiveWindow: maxWindow, AllowConnectionWindowIncrease: h.widen,
+		InitialStreamReceiveWindow: streamWindow, MaxStreamReceiveWindow: maxWindow,
+		InitialConnectionReceiveWindow: connectionWindow, MaxConnectionReceiveWindow: connectionWindow,
 		Tracer: func(ctx context.Context, _ bool, _ quic.ConnectionID) qlogwriter.Trace { return meterOf(ctx) },
 	}
 }
@@ -156,6 +162,14 @@ func (h *Host) Close() error {
 	h.carrier.stop()
 	<-h.carrier.stopped
 	return transport.Close()
+}
+
+// poolOf returns a name for the connections that share their limits with a service's.
+func (h *Host) poolOf(service string) string {
+	if h.config.Apart != "" && strings.HasPrefix(service, h.config.Apart) {
+		return service
+	}
+	return ""
 }
 
 // explain gives an error of QUIC its kind. Others, such as io.EOF and a deadline's, stay as they are.

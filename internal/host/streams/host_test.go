@@ -43,7 +43,7 @@ func pair(t *testing.T, test func(t *testing.T, a, b *node)) {
 				n.mesh, n.Host = m, New(Config{Self: m.Key, Do: do, Tunnel: func() *tunnel.Tunnel { return n.tunnel }, Count: m.Env.Add, Offer: func([]string) {}})
 				n.tunnel = tunnel.New(tunnel.Config{Env: m.Env, Overlay: m.Overlay, Uplink: m.Uplink, Busy: func() bool { return false }, Host: n.Host})
 				m.Register(mesh.Service{
-					Families: []wire.Family{wire.FamilyStreams}, Closed: n.tunnel.Closed, Flush: n.tunnel.Flush,
+					Families: []wire.Family{wire.FamilyStreams}, Renewed: n.tunnel.Renewed, Closed: n.tunnel.Closed, Flush: n.tunnel.Flush,
 					Handle: func(from *peer.Peer, m wire.Message, _ time.Duration) { n.tunnel.Handle(from, m) },
 				})
 			})

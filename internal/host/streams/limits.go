@@ -1,6 +1,7 @@
 package streams
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -18,26 +19,27 @@ const (
 	handshakeRate, handshakeBurst   = 100, 256
 	originRate, originBurst         = 4, 32
 
-	// Connections that peers have opened.
+	// ownHandshakes is how many this node has with one peer at once. They end a little later there.
+	ownHandshakes = originHandshakes / 2
+
+	// Connections that peers have opened, in one pool.
 	maxAccepted, originAccepted, peerAccepted = 128, 16, 8
-	// maxDialed is the connections that this node has opened, or is opening.
+	// maxDialed is the connections that this node has opened, or is opening, in one pool.
 	maxDialed = 128
 	// MaxStreams is how many streams one connection has at once.
 	MaxStreams = 16
 
-	// A stream buffers streamWindow bytes that have not been read. QUIC reopens a connection's window only once a
-	// quarter of it has been read, so with firstWindow one stream goes on while all others wait for their reader.
-	streamWindow, firstWindow = 16 << 10, MaxStreams * streamWindow * 5 / 4
-	// While a connection is read fast its window grows up to maxWindow, out of a budget for all and one for each origin.
-	maxWindow                  = 4 << 20
-	windowBudget, originWindow = 24 << 20, 6 << 20
+	// A stream buffers streamWindow bytes that have not been read, and up to maxWindow once it has been read fast.
+	// All of a connection's then fit into half of originMemory.
+	streamWindow, maxWindow = 16 << 10, 512 << 10
+	// QUIC reopens a connection's window only once a quarter of it has been read. With this one no stream ever waits for another's reader.
+	connectionWindow = MaxStreams * maxWindow * 4 / 3
 )
 
 // account is what one origin uses.
 type account struct {
 	handshakes int
 	begun      env.Bucket
-	window     uint64
 	active     time.Duration // when it last began a handshake
 }
 
@@ -58,7 +60,7 @@ func (l *limits) accountOf(origin overlay.Origin, now time.Duration) *account {
 	if now-l.swept > refill {
 		l.swept = now
 		maps.DeleteFunc(l.accounts, func(_ overlay.Origin, a *account) bool {
-			return a.handshakes == 0 && a.window == 0 && now-a.active > refill
+			return a.handshakes == 0 && now-a.active > refill
 		})
 	}
 	if l.accounts[origin] == nil {
@@ -91,7 +93,8 @@ func (l *limits) beginHandshake(origin overlay.Origin, now time.Duration) (end f
 func (l *limits) place(c *connection) (surplus *connection) {
 	l.accepted = append(l.accepted, c)
 	ofPeer, ofOrigin := 0, map[overlay.Origin]int{}
-	for _, other := range l.accepted {
+	pool := slices.DeleteFunc(slices.Clone(l.accepted), func(other *connection) bool { return other.pool != c.pool })
+	for _, other := range pool {
 		ofOrigin[other.remote.Origin]++
 		if other.remote == c.remote {
 			ofPeer++
@@ -103,43 +106,39 @@ func (l *limits) place(c *connection) (surplus *connection) {
 		rival = func(other *connection) bool { return other.remote == c.remote }
 	case ofOrigin[c.remote.Origin] > originAccepted:
 		rival = func(other *connection) bool { return other.remote.Origin == c.remote.Origin }
-	case len(l.accepted) > maxAccepted:
+	case len(pool) > maxAccepted:
 		rival = func(*connection) bool { return true }
 	default:
 		return nil
 	}
-	// The oldest with no stream goes, or else the newest of the origin that has the most.
+	// The one that has been idle for longest goes, or else the newest of the origin that has the most.
 	surplus = c
-	for _, other := range slices.Backward(l.accepted) {
+	for _, other := range slices.Backward(pool) {
 		if ofOrigin[other.remote.Origin] > ofOrigin[surplus.remote.Origin] && rival(other) {
 			surplus = other
 		}
 	}
-	if i := slices.IndexFunc(l.accepted, func(other *connection) bool { return other != c && other.streams == 0 && rival(other) }); i >= 0 {
-		surplus = l.accepted[i]
-	}
+	surplus = cmp.Or(leastUsed(pool, func(other *connection) bool { return other != c && other.idle() && rival(other) }), surplus)
 	l.unlist(surplus)
 	return surplus
+}
+
+// leastUsed returns the connection that matches and was used longest ago, or nil.
+func leastUsed(among []*connection, match func(*connection) bool) (found *connection) {
+	for _, c := range among {
+		if match(c) && (found == nil || c.heard.Before(found.heard)) {
+			found = c
+		}
+	}
+	return found
 }
 
 func (l *limits) unlist(c *connection) {
 	l.accepted = slices.DeleteFunc(l.accepted, func(other *connection) bool { return other == c })
 }
 
-// widen charges for more of a connection's window, if there is room.
-func (l *limits) widen(c *connection, more uint64, now time.Duration) bool {
-	a := l.accountOf(c.remote.Origin, now)
-	if a.window+more > originWindow || l.all.window+more > windowBudget {
-		return false
-	}
-	c.window, a.window, l.all.window = c.window+more, a.window+more, l.all.window+more
-	return true
-}
-
 // release gives back all that a connection has used.
-func (l *limits) release(c *connection, now time.Duration) {
-	l.accountOf(c.remote.Origin, now).window -= c.window
-	l.all.window -= c.window
+func (l *limits) release(c *connection) {
 	l.unlist(c)
 	delete(l.open, c.Conn)
 }
@@ -173,11 +172,4 @@ func (h *Host) admit(ctx context.Context, info *quic.ClientInfo) (context.Contex
 		r.connections--
 	})
 	return context.WithValue(h.metered(ctx), admissionKey{}, &admission{r, end}), nil
-}
-
-func (h *Host) widen(conn *quic.Conn, more uint64) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	c := h.limits.open[conn]
-	return c != nil && h.limits.widen(c, more, h.now())
 }

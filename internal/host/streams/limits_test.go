@@ -66,24 +66,3 @@ func TestConnectionsGiveWayToOriginsThatHaveFewer(t *testing.T) {
 		t.Error("a connection with streams was closed before one without")
 	}
 }
-
-func TestWindowsGrowWithinBudgetsThatAreGivenBack(t *testing.T) {
-	var l limits
-	grow := func(origin overlay.Origin) *connection {
-		c := &connection{remote: peerIn(origin)}
-		for i := 0; i < 100 && l.widen(c, 1<<20, 0); {
-			i++
-		}
-		return c
-	}
-	first := grow(0)
-	for origin := range overlay.Origin(50) {
-		grow(origin)
-	}
-	if first.window != originWindow || l.all.window != windowBudget {
-		t.Errorf("one origin has %d bytes, and all %d", first.window, l.all.window)
-	}
-	if l.release(first, 0); grow(0).window != originWindow {
-		t.Error("a closed connection's window was not given back")
-	}
-}

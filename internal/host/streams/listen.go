@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/quic-go/quic-go"
+
+	"github.com/larkcast/larkcast/internal/host/driver"
 )
 
 // MaxServices is how many services a node offers at once.
@@ -30,7 +32,7 @@ func (h *Host) Listen(service string) (net.Listener, error) {
 func (h *Host) listen(service string) (*listener, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	switch err := h.start(); {
+	switch err := h.startAccepting(); {
 	case err != nil:
 		return nil, err
 	case h.listeners[service] != nil:
@@ -38,31 +40,48 @@ func (h *Host) listen(service string) (*listener, error) {
 	case len(h.listeners) == MaxServices:
 		return nil, fmt.Errorf("a node offers at most %d services", MaxServices)
 	}
-	if !h.accepting {
-		settings := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			return h.tlsFor(append(h.services(), noService)...), nil
-		}}
-		callers, err := h.transport.Listen(settings, h.quicFor(MaxStreams))
-		if err != nil {
-			return nil, err
-		}
-		h.accepting = true
-		h.running.Go(func() {
-			for conn, err := callers.Accept(h.life); err == nil; conn, err = callers.Accept(h.life) {
-				h.accept(conn)
-			}
-		})
-	}
 	l := &listener{host: h, service: service, streams: make(chan *Stream)}
 	l.life, l.end = context.WithCancel(h.life)
 	h.listeners[service] = l
 	return l, nil
 }
 
+// startAccepting has QUIC take the connections of peers, unless it does. The caller holds mu.
+func (h *Host) startAccepting() error {
+	if err := h.start(); err != nil || h.accepting {
+		return err
+	}
+	settings := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		return h.tlsFor(append(h.services(), noService)...), nil
+	}}
+	callers, err := h.transport.Listen(settings, h.quicFor(MaxStreams))
+	if err != nil {
+		return err
+	}
+	h.accepting, h.reading = true, true
+	h.running.Go(func() {
+		for conn, err := callers.Accept(h.life); err == nil; conn, err = callers.Accept(h.life) {
+			h.accept(conn)
+		}
+	})
+	return nil
+}
+
+// services returns those that have a listener or are expected.
 func (h *Host) services() []string {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return slices.Sorted(maps.Keys(h.listeners))
+	names := slices.AppendSeq(slices.Clone(h.config.Expected), maps.Keys(h.listeners))
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// refusal is what the caller of a service is told while that has no listener.
+func (h *Host) refusal(service string) error {
+	if h.life.Err() != nil || slices.Contains(h.config.Expected, service) {
+		return ErrPeerBusy
+	}
+	return ErrNoService
 }
 
 func (h *Host) offer() {
@@ -72,17 +91,18 @@ func (h *Host) offer() {
 // accept takes a connection whose handshake has ended.
 func (h *Host) accept(conn *quic.Conn) {
 	admitted := conn.Context().Value(admissionKey{}).(*admission)
+	service := conn.ConnectionState().TLS.NegotiatedProtocol
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	admitted.endHandshake()
-	c := h.adopt(conn, admitted.remote)
+	c := h.adopt(conn, admitted.remote, service)
 	surplus := h.limits.place(c)
 	if surplus != nil {
 		h.carrier.count("drop_stream_connection")
 		h.evict(surplus)
 	}
 	if surplus != c {
-		h.running.Go(c.serve)
+		h.running.Go(func() { c.serve(service) })
 	}
 }
 
@@ -93,8 +113,8 @@ type waiting struct {
 }
 
 // serve accepts a connection's streams. Each connection has its own backlog, and they take turns at the listener.
-func (c *connection) serve() {
-	h, service := c.host, c.ConnectionState().TLS.NegotiatedProtocol
+func (c *connection) serve(service string) {
+	h := c.host
 	backlog := make(chan waiting, MaxStreams)
 	defer close(backlog)
 	h.running.Go(func() {
@@ -102,7 +122,7 @@ func (c *connection) serve() {
 			select {
 			case w.listener.streams <- w.Stream:
 			case <-w.listener.life.Done():
-				w.Abort(ErrNoService)
+				w.Abort(h.refusal(service))
 			case <-c.Context().Done():
 				w.Abort(nil)
 			}
@@ -114,7 +134,7 @@ func (c *connection) serve() {
 		l := h.listeners[service]
 		h.mu.Unlock()
 		if l == nil || s.greet() != nil {
-			s.Abort(ErrNoService)
+			s.Abort(h.refusal(service))
 		} else {
 			backlog <- waiting{s, l}
 		}
@@ -134,10 +154,17 @@ func (l *listener) Addr() net.Addr { return Addr(l.host.config.Self) }
 func (l *listener) Accept() (net.Conn, error) {
 	select {
 	case s := <-l.streams:
-		return s, nil
+		if l.life.Err() == nil {
+			return s, nil
+		}
+		s.Abort(l.host.refusal(l.service))
 	case <-l.life.Done():
-		return nil, fmt.Errorf("the listener of %q: %w", l.service, net.ErrClosed)
 	}
+	err := fmt.Errorf("the listener of %q: %w", l.service, net.ErrClosed)
+	if l.host.life.Err() != nil {
+		err = fmt.Errorf("%w: %w", err, driver.ErrStopped)
+	}
+	return nil, err
 }
 
 // Close leaves open the streams that Accept has returned.

@@ -154,7 +154,7 @@ func (h *Host) reviewMemory() {
 	defer h.mu.Unlock()
 	all, ofOrigin, of := 0, map[overlay.Origin]int{}, map[*connection]int{}
 	for _, c := range h.limits.open {
-		if !c.evicted {
+		if !c.ending {
 			of[c] = c.meter.use()
 			all += of[c]
 			ofOrigin[c.remote.Origin] += of[c]

@@ -32,7 +32,8 @@ type Stream struct {
 	connection *connection
 
 	reading, writing sync.Mutex
-	greeted          bool // the peer's first byte has been read
+	timing           sync.Mutex // is held to set the write deadline
+	greeted          bool       // the peer's first byte has been read
 	finished         atomic.Bool
 	closed           sync.Once
 }
@@ -50,19 +51,21 @@ func (s *Stream) LocalAddr() net.Addr { return Addr(s.connection.host.config.Sel
 func (s *Stream) RemoteAddr() net.Addr { return Addr(s.Peer()) }
 
 // SetDeadline implements net.Conn.
-func (s *Stream) SetDeadline(t time.Time) error { return s.stream.SetDeadline(t) }
+func (s *Stream) SetDeadline(t time.Time) error {
+	return errors.Join(s.SetReadDeadline(t), s.SetWriteDeadline(t))
+}
 
 // SetReadDeadline implements net.Conn.
 func (s *Stream) SetReadDeadline(t time.Time) error { return s.stream.SetReadDeadline(t) }
 
-// SetWriteDeadline implements net.Conn.
-func (s *Stream) SetWriteDeadline(t time.Time) error { return s.stream.SetWriteDeadline(t) }
-
-func (s *Stream) explain(err error) error {
-	if err == nil {
-		return nil
+// SetWriteDeadline implements net.Conn. Once writing is finished the deadline has always passed, which is what interrupts a Write.
+func (s *Stream) SetWriteDeadline(t time.Time) error {
+	s.timing.Lock()
+	defer s.timing.Unlock()
+	if s.finished.Load() {
+		t = time.Now()
 	}
-	return s.connection.host.explain(err)
+	return s.stream.SetWriteDeadline(t)
 }
 
 func (s *Stream) greet() error {
@@ -77,7 +80,7 @@ func (s *Stream) awaitGreeting() (err error) {
 		s.connection.meter.read(s.stream.StreamID(), n)
 		s.greeted = err == nil
 	}
-	return s.explain(err)
+	return s.connection.explain(err)
 }
 
 func (s *Stream) Read(b []byte) (int, error) {
@@ -88,7 +91,7 @@ func (s *Stream) Read(b []byte) (int, error) {
 	}
 	n, err := s.stream.Read(b)
 	s.connection.meter.read(s.stream.StreamID(), n)
-	return n, s.explain(err)
+	return n, s.connection.explain(err)
 }
 
 func (s *Stream) Write(b []byte) (n int, err error) {
@@ -100,13 +103,13 @@ func (s *Stream) Write(b []byte) (n int, err error) {
 	if n, err = s.stream.Write(b); err != nil && s.finished.Load() {
 		return n, errClosedHere
 	}
-	return n, s.explain(err)
+	return n, s.connection.explain(err)
 }
 
 // CloseWrite ends this side's writing, as on a TCP connection. It interrupts a Write.
 func (s *Stream) CloseWrite() error {
 	s.finished.Store(true)
-	_ = s.stream.SetWriteDeadline(time.Now()) // quic-go's Close must not meet a Write
+	_ = s.SetWriteDeadline(time.Now()) // quic-go's Close must not meet a Write
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	_ = s.stream.Close() // it fails if the peer reads no more, which a Read then shows
@@ -143,5 +146,7 @@ func (s *Stream) release() {
 	s.connection.meter.closed(s.stream)
 	s.connection.host.mu.Lock()
 	defer s.connection.host.mu.Unlock()
-	s.connection.streams--
+	if s.connection.streams--; s.connection.streams == 0 {
+		s.connection.probeSoon()
+	}
 }

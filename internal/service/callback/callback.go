@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/netip"
 	"strings"
 	"time"
@@ -33,8 +34,8 @@ const (
 // Application is a server on this machine.
 type Application struct {
 	address string
-	// transport follows no redirect and uses no proxy.
-	transport *http.Transport
+	// These follow no redirect and use no proxy. fresh opens a connection for each request.
+	transport, fresh *http.Transport
 }
 
 // At returns the application at unix:PATH or a loopback IP:PORT, to which it opens at most so many connections.
@@ -43,11 +44,14 @@ func At(address string, connections int) (*Application, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Application{address, &http.Transport{
+	transport := &http.Transport{
 		DialContext:     func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx) },
 		MaxConnsPerHost: connections, MaxIdleConnsPerHost: connections, IdleConnTimeout: idleFor,
 		MaxResponseHeaderBytes: maxAnswer, DisableCompression: true,
-	}}, nil
+	}
+	fresh := transport.Clone()
+	fresh.DisableKeepAlives = true
+	return &Application{address, transport, fresh}, nil
 }
 
 func dialerOf(address string) (func(context.Context) (net.Conn, error), error) {
@@ -75,18 +79,30 @@ func call[T any](ctx context.Context, a *Application, path string, request any, 
 	return answer, nil
 }
 
+// send posts a body. If that fails on a kept connection, which the application may have just closed, it is sent once more on a new one.
+func (a *Application) send(ctx context.Context, path string, header http.Header, body []byte) (*http.Response, error) {
+	kept := false
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { kept = c.Reused || c.WasIdle }})
+	over := func(transport *http.Transport) (*http.Response, error) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+path, bytes.NewReader(body))
+		if err != nil {
+			return nil, err
+		}
+		request.Header = header
+		return transport.RoundTrip(request)
+	}
+	if answer, err := over(a.transport); err == nil || !kept || ctx.Err() != nil {
+		return answer, err
+	}
+	return over(a.fresh)
+}
+
 func (a *Application) post(ctx context.Context, path string, content any) ([]byte, error) {
 	body, err := json.Marshal(content)
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+path, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	request.Header["Idempotency-Key"] = nil // is not sent, but has a request repeated if an idle connection turns out to be closed
-	answer, err := a.transport.RoundTrip(request)
+	answer, err := a.send(ctx, path, http.Header{"Content-Type": {"application/json"}}, body)
 	if err != nil {
 		return nil, err
 	}

@@ -1,8 +1,8 @@
 package callback
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -15,6 +15,8 @@ import (
 
 // warnEvery spaces out a service's log lines about an application that is down.
 const warnEvery = time.Minute
+
+var errNoLength = errors.New("its answer has no Content-Length and no chunks, so a crash would look like its end: send one of them")
 
 // Service returns a handler that passes the requests of peers to the application.
 func (a *Application) Service(name string, log *slog.Logger) requests.Handler {
@@ -31,14 +33,7 @@ func (a *Application) Service(name string, log *slog.Logger) requests.Handler {
 		}
 	}
 	return func(ctx context.Context, from larkcast.Key, body []byte, w io.Writer) error {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost/v1/services/"+name, bytes.NewReader(body))
-		if err != nil {
-			return err
-		}
-		request.Header = http.Header{
-			"Content-Type": {"application/octet-stream"}, "Larkcast-Peer": {from.String()}, "Idempotency-Key": nil, // as in post
-		}
-		answer, err := a.transport.RoundTrip(request)
+		answer, err := a.send(ctx, "/v1/services/"+name, http.Header{"Content-Type": {"application/octet-stream"}, "Larkcast-Peer": {from.String()}}, body)
 		if err != nil {
 			warn(err)
 			return err
@@ -46,6 +41,10 @@ func (a *Application) Service(name string, log *slog.Logger) requests.Handler {
 		defer answer.Body.Close()
 		switch answer.StatusCode {
 		case http.StatusOK:
+			if answer.ContentLength < 0 && len(answer.TransferEncoding) == 0 {
+				warn(errNoLength)
+				return errNoLength
+			}
 			_, err = io.Copy(w, answer.Body)
 			return err
 		case http.StatusTooManyRequests, http.StatusServiceUnavailable:

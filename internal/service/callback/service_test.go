@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -66,5 +67,41 @@ func TestOnlyAWholeRequestIsPassedOnAndOnlyAWholeAnswerEnds(t *testing.T) {
 	}
 	if calls.Load() != 5 {
 		t.Errorf("the application got %d requests, want 5", calls.Load())
+	}
+}
+
+func TestAnAnswerThatOnlyItsConnectionEndsIsNotTakenForWhole(t *testing.T) {
+	service := serving(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength == 0 {
+			w.Header().Set("Transfer-Encoding", "identity")
+		}
+		_, _ = io.WriteString(w, "half")
+		_ = http.NewResponseController(w).Flush()
+	}).Service("one", slog.New(slog.DiscardHandler))
+	must(t, service(t.Context(), larkcast.Key{}, []byte("in chunks"), io.Discard))
+	if service(t.Context(), larkcast.Key{}, nil, io.Discard) == nil {
+		t.Error("an answer with no length and no chunks has passed")
+	}
+}
+
+func TestARequestIsSentAtMostTwice(t *testing.T) {
+	const burst = 4
+	var together, callers sync.WaitGroup
+	var runs atomic.Int32
+	service := serving(t, func(_ http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > 0 {
+			runs.Add(1)
+			panic(http.ErrAbortHandler)
+		}
+		together.Done()
+		together.Wait()
+	}).Service("one", slog.New(slog.DiscardHandler))
+	together.Add(burst)
+	for range burst {
+		callers.Go(func() { _ = service(t.Context(), larkcast.Key{}, nil, io.Discard) })
+	}
+	callers.Wait()
+	if err := service(t.Context(), larkcast.Key{}, []byte("pay"), io.Discard); err == nil || runs.Load() != 2 {
+		t.Errorf("it was run %d times, and gave %v", runs.Load(), err)
 	}
 }

@@ -2,7 +2,9 @@
 package requests
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -15,8 +17,11 @@ import (
 const (
 	// AtOnce is the most requests that are under way, and originRequests the most of one origin.
 	AtOnce, originRequests = 128, 16
-	// A peer has requestTime to send its request. The answer must have left answerTime later.
-	requestTime, answerTime = 10 * time.Second, time.Minute
+	// A transfer may take any time, but each step of so many bytes has a limit.
+	requestStep, requestStall = 1 << 10, 10 * time.Second
+	answerStep, answerStall   = 8 << 10, time.Minute
+	// handlerTime is how long a handler may take, not counting its waits for the peer.
+	handlerTime = time.Minute
 )
 
 // Handler writes the answer to a whole request. An error aborts the stream, with that cause.
@@ -104,13 +109,47 @@ func (s *Server) release(origin larkcast.Origin) {
 }
 
 func (s *Server) answer(c larkcast.PeerConn, h Handler) error {
-	_ = c.SetReadDeadline(time.Now().Add(requestTime))
-	request, err := io.ReadAll(io.LimitReader(c, httpapi.MaxPeerRequest+1))
-	if err != nil || len(request) > httpapi.MaxPeerRequest {
-		return larkcast.ErrAborted
+	request, err := readRequest(c)
+	if err != nil {
+		return err
 	}
-	ctx, cancel := context.WithTimeout(s.life, answerTime)
+	ctx, cancel := context.WithCancel(s.life)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { c.Abort(nil) })()
-	return h(ctx, c.Peer(), request, c)
+	w := &answerWriter{conn: c, due: time.Now().Add(handlerTime), timeout: time.AfterFunc(handlerTime, cancel)}
+	defer w.timeout.Stop()
+	return h(ctx, c.Peer(), request, w)
+}
+
+func readRequest(c net.Conn) ([]byte, error) {
+	var request bytes.Buffer
+	var err error
+	for err == nil && request.Len() <= httpapi.MaxPeerRequest {
+		_ = c.SetReadDeadline(time.Now().Add(requestStall)) // if it fails, so does the read
+		_, err = io.CopyN(&request, c, requestStep)
+	}
+	if !errors.Is(err, io.EOF) || request.Len() > httpapi.MaxPeerRequest {
+		return nil, larkcast.ErrAborted
+	}
+	return request.Bytes(), nil
+}
+
+// answerWriter stops the handler's clock while it waits for the peer.
+type answerWriter struct {
+	conn    net.Conn
+	due     time.Time
+	timeout *time.Timer
+}
+
+func (w *answerWriter) Write(b []byte) (written int, err error) {
+	left := time.Until(w.due)
+	w.timeout.Stop()
+	var n int
+	for ; written < len(b) && err == nil; written += n {
+		_ = w.conn.SetWriteDeadline(time.Now().Add(answerStall)) // if it fails, so does the write
+		n, err = w.conn.Write(b[written:min(written+answerStep, len(b))])
+	}
+	w.due = time.Now().Add(left)
+	w.timeout.Reset(left)
+	return written, err
 }

@@ -2,9 +2,14 @@ package requests
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
@@ -23,6 +28,73 @@ func TestOriginsThatHoldTheirPlacesLeaveSomeForOthers(t *testing.T) {
 	}
 	if s.release(99); s.total != AtOnce-1 || !s.admit(2000) {
 		t.Errorf("%d requests are under way", s.total)
+	}
+}
+
+// slowPeer sends a request, and takes its answer, at a rate.
+type slowPeer struct {
+	larkcast.PeerConn
+	life         context.Context
+	abort        context.CancelFunc
+	unsent, rate int
+	deadline     time.Time
+}
+
+func (*slowPeer) Peer() larkcast.Key { return larkcast.Key{} }
+func (p *slowPeer) Abort(error)      { p.abort() }
+
+func (p *slowPeer) SetWriteDeadline(t time.Time) error { return p.SetReadDeadline(t) }
+
+func (p *slowPeer) SetReadDeadline(t time.Time) error {
+	p.deadline = t
+	return nil
+}
+
+func (p *slowPeer) Read(b []byte) (int, error) {
+	if p.unsent == 0 {
+		p.deadline = time.Now().Add(24 * time.Hour)
+		return 0, io.EOF
+	}
+	n := min(len(b), p.unsent, 1000)
+	p.unsent -= n
+	return p.Write(b[:n])
+}
+
+func (p *slowPeer) Write(b []byte) (int, error) {
+	select {
+	case <-time.After(time.Duration(len(b)) * time.Second / time.Duration(p.rate)):
+		return len(b), nil
+	case <-time.After(time.Until(p.deadline)):
+	case <-p.life.Done():
+	}
+	return 0, io.ErrClosedPipe
+}
+
+func TestOnlyAStallOrASlowProgramEndsARequest(t *testing.T) {
+	for title, c := range map[string]struct {
+		request, rate int
+		each, ends    time.Duration // of the program's 16 parts, and the request if it fails
+	}{
+		"slow and steady":      {request: 256 << 10, rate: 2000, each: 3 * time.Second},
+		"a trickling request":  {request: 256 << 10, rate: 60, ends: 10 * time.Second},
+		"a trickling reader":   {rate: 60, ends: time.Minute},
+		"a program that drips": {rate: 1 << 40, each: 7 * time.Second, ends: 63 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p, began := &slowPeer{unsent: c.request, rate: c.rate}, time.Now()
+			p.life, p.abort = context.WithCancel(t.Context())
+			err := NewServer(nil).answer(p, func(ctx context.Context, _ larkcast.Key, _ []byte, w io.Writer) (err error) {
+				for i := 0; i < 16 && err == nil; i++ {
+					time.Sleep(c.each)
+					_, err = w.Write(make([]byte, 1<<20))
+					err = errors.Join(err, ctx.Err())
+				}
+				return err
+			})
+			if took := time.Since(began).Round(time.Second); (err != nil) != (c.ends > 0) || err != nil && took != c.ends {
+				t.Errorf("%s: %v after %v", title, err, took)
+			}
+		})
 	}
 }
 

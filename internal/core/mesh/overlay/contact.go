@@ -147,6 +147,9 @@ func (h host) Renewed(s *session.Session, dialed bool) {
 	h.roster.byAddr[c.Addr], c.indexedAt = c, c.Addr
 	h.dialer.noteFound(c.Addr, c.Key)
 	h.live.greet(c, dialed)
+	if h.renewed != nil {
+		h.renewed(&c.Peer)
+	}
 }
 
 func (h host) Closed(s *session.Session) {

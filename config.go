@@ -71,6 +71,9 @@ type Config struct {
 	// It is off because a header can wait behind such a message in a signer that is slow to refuse it. Turn it on if yours
 	// signs them promptly (journal/bugs/slow-outline-fails-the-publish.md). A key in memory, guarded or not, needs no setting.
 	SignHints bool
+	// Services are names that the program will [Node.Listen] for. While one has no listener, as when the program starts
+	// or stops, its callers get [ErrPeerBusy], and not [ErrNoService].
+	Services []string
 	// Pool, if set, is the application's mempool, from which the node rebuilds most of a block that has [Draft.Known].
 	Pool Pool
 	// PoolSize, if set, is the bytes for a pool of the node's own, beside Pool. [Node.AddToPool] fills it, and so does each message that a
@@ -117,6 +120,9 @@ func (c Config) settled() (Config, error) {
 		return c, errorOf(ErrInvalid, "the pool's size is %d bytes: give 1 MiB or more, or 0 for no pool", c.PoolSize)
 	case c.DiskLimit < 0:
 		return c, errorOf(ErrInvalid, "the disk limit is negative: give 0 for the whole disk")
+	}
+	if err := checkServices(c.Services); err != nil {
+		return c, err
 	}
 	for _, address := range c.Bootstrap {
 		if err := network.CheckAddress(address); err != nil {

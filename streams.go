@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
 	"github.com/larkcast/larkcast/internal/core/tunnel"
@@ -104,9 +105,21 @@ func (n *Node) findProviders(ctx context.Context, service string) (keys []Key, e
 	return keys, ctx.Err()
 }
 
+func checkServices(names []string) error {
+	if len(names) > streams.MaxServices {
+		return errorOf(ErrInvalid, "services: a node offers at most %d services", streams.MaxServices)
+	}
+	for _, name := range names {
+		if err := streams.CheckName(name); err != nil {
+			return errorOf(ErrInvalid, "services: %w", err)
+		}
+	}
+	return nil
+}
+
 func (n *Node) newStreams() *streams.Host {
 	return streams.New(streams.Config{
-		Self: n.key, Do: n.driver.Do, Apart: topics.ServicePrefix,
+		Self: n.key, Do: n.driver.Do, Apart: topics.ServicePrefix, Expected: slices.Clone(n.config.Services),
 		Tunnel: func() *tunnel.Tunnel { return n.core.Tunnel },
 		Count:  func(name env.Counter, count int) { n.driver.Env.Add(name, count) },
 		Offer:  func(services []string) { n.core.Providers.Offer(services) },

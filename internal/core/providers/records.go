@@ -48,13 +48,22 @@ func (s *records) add(r record) bool {
 	case s.ofOrigin[r.origin] >= originRecords:
 		return false
 	case len(others) == serviceRecords:
-		s.remove(others[0])
+		s.remove(surplus(others, r.origin))
 	case s.all.Len() == maxRecords:
 		s.remove(s.all.Front())
 	}
 	s.byService[r.service] = append(s.byService[r.service], s.all.PushBack(r))
 	s.ofOrigin[r.origin]++
 	return true
+}
+
+// surplus returns the oldest record of the origins that have the most, counting one more for a newcomer's.
+func surplus(among []*list.Element, newcomer overlay.Origin) *list.Element {
+	count := map[overlay.Origin]int{newcomer: 1}
+	for _, e := range among {
+		count[e.Value.(record).origin]++
+	}
+	return slices.MaxFunc(among, func(a, b *list.Element) int { return count[a.Value.(record).origin] - count[b.Value.(record).origin] })
 }
 
 // of returns the providers of a service.

@@ -37,3 +37,15 @@ func TestRecordsAreBoundedAndExpireUnlessRenewed(t *testing.T) {
 		t.Errorf("%d providers, %d services and %d origins are left, want one of each", len(keys), len(s.byService), len(s.ofOrigin))
 	}
 }
+
+func TestTheOriginWithTheMostRecordsOfAServiceGivesWay(t *testing.T) {
+	var s records
+	honest := record{service: 7, key: ident.Key{2}, origin: 1000}
+	s.add(honest)
+	for i := range 2000 {
+		s.add(record{service: 7, key: keyOf(i), origin: overlay.Origin(i % (serviceRecords - 1))})
+	}
+	if !slices.Contains(s.of(7, 0), honest.key) {
+		t.Error("an origin's only record was displaced")
+	}
+}

@@ -47,10 +47,7 @@ func (d *Directory) Find(service string, done func([]ident.Key)) error {
 	s.ask(d.Overlay.Private())
 	s.ask(sample(d.Env, contacts, askedContacts))
 	s.near = len(s.asked)
-	d.Overlay.Lookup(s.service, holders, func(closest []*peer.Peer) {
-		s.ask(closest)
-		s.end()
-	})
+	d.findHolders(s.service, askedHolders, s.ask, s.end)
 	return nil
 }
 

@@ -19,6 +19,8 @@ const (
 	handshakeRate, handshakeBurst   = 100, 256
 	originRate, originBurst         = 4, 32
 
+	// OriginRate is for services that dial by themselves, and must keep below it.
+	OriginRate = originRate
 	// ownHandshakes is how many this node has with one peer at once. They end a little later there.
 	ownHandshakes = originHandshakes / 2
 
@@ -40,12 +42,14 @@ const (
 type account struct {
 	handshakes int
 	begun      env.Bucket
+	firsts     env.Bucket    // its modest ones
 	active     time.Duration // when it last began a handshake
 }
 
 // limits is what all origins use. The host's mutex guards it.
 type limits struct {
 	all      account
+	further  env.Bucket // the handshakes that are not modest
 	accounts map[overlay.Origin]*account
 	accepted []*connection // oldest first
 	open     map[*quic.Conn]*connection
@@ -73,8 +77,13 @@ func (l *limits) accountOf(origin overlay.Origin, now time.Duration) *account {
 func (l *limits) beginHandshake(origin overlay.Origin, now time.Duration) (end func(), ok bool) {
 	a := l.accountOf(origin, now)
 	a.active = now
-	if a.handshakes == originHandshakes || l.all.handshakes == maxHandshakes ||
-		!a.begun.Take(now, 1, originRate, originBurst) || !l.all.begun.Take(now, 1, handshakeRate, handshakeBurst) {
+	if a.handshakes == originHandshakes || l.all.handshakes == maxHandshakes || !a.begun.Take(now, 1, originRate, originBurst) {
+		return nil, false
+	}
+	// Half of the places and of the rate are kept for origins that have one at a time, and one a second. So it takes many to fill them.
+	modest := a.handshakes == 0 && a.firsts.Take(now, 1, 1, 1)
+	if !modest && (l.all.handshakes >= maxHandshakes/2 || !l.further.Take(now, 1, handshakeRate/2, handshakeBurst/2)) ||
+		!l.all.begun.Take(now, 1, handshakeRate, handshakeBurst) {
 		return nil, false
 	}
 	a.handshakes++

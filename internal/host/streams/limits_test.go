@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
 	"github.com/larkcast/larkcast/internal/core/tunnel"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 )
 
 func peerIn(origin overlay.Origin) *remote { return &remote{Path: &tunnel.Path{Origin: origin}} }
@@ -64,5 +65,35 @@ func TestConnectionsGiveWayToOriginsThatHaveFewer(t *testing.T) {
 	}
 	if honest.streams = 0; open(peerIn(102)) != honest {
 		t.Error("a connection with streams was closed before one without")
+	}
+}
+
+// flood has so many origins begin handshakes without pause, and reports whether another can then begin one.
+func flood(origins overlay.Origin, ending bool) bool {
+	var l limits
+	const long = 10 * time.Second
+	for now := time.Duration(0); now <= long; now += 10 * time.Millisecond {
+		for origin := range origins {
+			for range originHandshakes {
+				if end, ok := l.beginHandshake(origin, now); ok && ending {
+					end()
+				}
+			}
+		}
+	}
+	_, ok := l.beginHandshake(origins, long)
+	return ok
+}
+
+func TestDozensOfOriginsLeaveAHandshakeForAnother(t *testing.T) {
+	if !flood(48, false) || !flood(48, true) {
+		t.Error("another origin was refused")
+	}
+}
+
+func TestHundredsOfOriginsLeaveAHandshakeForAnother(t *testing.T) {
+	knownbug.Expect(t, "another origin was refused")
+	if !flood(256, false) || !flood(256, true) {
+		t.Error("another origin was refused")
 	}
 }

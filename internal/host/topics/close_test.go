@@ -144,3 +144,24 @@ func TestPostsToAReleaseWithoutReceiptsLeaveTheQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestATopicAndItsNodeThatCloseTogetherEachWaitAndReport(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, nodeFirst := range []bool{true, false} {
+			n := w.add().subscribe(nil)
+			n.post([]byte("unheard"))
+			first, second, began := n.Close, n.subscription(name).Close, time.Now()
+			if !nodeFirst {
+				first, second = second, first
+			}
+			go first()
+			time.Sleep(time.Second)
+			if nodeFirst {
+				time.Sleep(closeLimit)
+			}
+			if unsent := second(); nodeFirst && unsent != 1 || time.Since(began) < closeLimit {
+				w.Errorf("the second Close reports %d posts after %v", unsent, time.Since(began))
+			}
+		}
+	})
+}

@@ -82,15 +82,18 @@ type Config struct {
 // Host is one node's topics. It runs nothing while it has none.
 type Host struct {
 	config     Config
-	unreported atomic.Int64 // the posts that were given up, and that no Close has returned
+	unreported atomic.Int64 // the posts that were given up, and that no topic's Close has returned
 
 	mu     sync.Mutex // taken before a topic's
 	topics map[string]*Topic
+	live   map[*Topic]bool // those, and the ones that are closing
 	closed bool
 }
 
 // New returns a host with no topics.
-func New(c Config) *Host { return &Host{config: c, topics: map[string]*Topic{}} }
+func New(c Config) *Host {
+	return &Host{config: c, topics: map[string]*Topic{}, live: map[*Topic]bool{}}
+}
 
 // open returns a topic, which it starts if need be. The caller holds mu.
 func (h *Host) open(name string) (*Topic, error) {
@@ -102,6 +105,7 @@ func (h *Host) open(name string) (*Topic, error) {
 		return nil, ErrTooMany
 	default:
 		h.topics[name] = startTopic(h, name)
+		h.live[h.topics[name]] = true
 	}
 	h.topics[name].opened = time.Now()
 	return h.topics[name], nil
@@ -174,6 +178,18 @@ func (h *Host) retire(t *Topic, idleOnly bool) bool {
 	return true
 }
 
+func (h *Host) forget(t *Topic) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.live, t)
+}
+
+func (h *Host) size() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.topics)
+}
+
 func (h *Host) all() []*Topic {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -209,14 +225,14 @@ func (h *Host) Fault() error {
 func (h *Host) Close() (unsent int) {
 	h.mu.Lock()
 	h.closed = true
+	live := maps.Clone(h.live)
 	h.mu.Unlock()
 	var closing sync.WaitGroup
-	var sum atomic.Int64
-	for _, t := range h.all() {
-		closing.Go(func() { sum.Add(int64(t.Close())) })
+	for t := range live {
+		closing.Go(t.shut)
 	}
 	closing.Wait()
-	return int(sum.Load() + h.unreported.Swap(0))
+	return int(h.unreported.Load())
 }
 
 // sleep reports whether ctx has outlasted d.

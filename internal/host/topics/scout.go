@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/host/streams"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
@@ -12,6 +13,8 @@ import (
 // So one of a node's dialed links, the scout, moves on to another peer several times while a message is offered.
 const (
 	scoutEvery = stageTime / 3
+	// The scouts of all topics together keep to half of the handshakes that a peer allows one origin.
+	scoutsApart = 2 * time.Second / streams.OriginRate
 	// Each new link is offered all that is fresh. Beyond scoutBelow bytes of that, moving costs too much.
 	scoutBelow = 1 << 20
 	maxSpares  = 64
@@ -44,7 +47,7 @@ func (t *Topic) keepSpares(keys []ident.Key) {
 }
 
 // scout dials the next spare, if that is due. A node that only posts does so while it has something to offer.
-func (t *Topic) scout(now time.Time) {
+func (t *Topic) scout(now time.Time, topics int) {
 	s, fresh := &t.scouting, 0
 	for r := range t.store.fresh {
 		fresh += t.store.fresh[r].bytes
@@ -52,7 +55,8 @@ func (t *Topic) scout(now time.Time) {
 	if now.Before(s.next) || fresh >= scoutBelow || fresh == 0 && !t.subscribed {
 		return
 	}
-	s.next = now.Add(scoutEvery*3/4 + rand.N(scoutEvery/2))
+	every := max(scoutEvery, time.Duration(topics)*scoutsApart)
+	s.next = now.Add(every*3/4 + rand.N(every/2))
 	i := slices.IndexFunc(s.spares, t.neighbours.worthDialing)
 	if i < 0 {
 		return

@@ -3,6 +3,7 @@ package topics
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -96,6 +97,31 @@ func TestScoutsCostNoSearchesAndRestOnABusyTopic(t *testing.T) {
 		dials.Store(0)
 		if time.Sleep(2 * scoutEvery); dials.Load() > searches.Load() {
 			w.Errorf("a busy topic had %d searches and %d dials", searches.Load(), dials.Load())
+		}
+	})
+}
+
+// A peer allows an origin four handshakes a second, and the nodes of one subnet may have only each other.
+func TestTheScoutsOfAllTopicsLeaveHandshakesForRequests(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for range 15 {
+			w.add().lie()
+		}
+		n := w.add()
+		var dials atomic.Int64
+		dial := n.config.Dial
+		n.config.Dial = func(ctx context.Context, peer ident.Key, service string) (Conn, error) {
+			dials.Add(1)
+			return dial(ctx, peer, service)
+		}
+		for i := range MaxTopics {
+			_, err := n.Subscribe(fmt.Sprint("t", i), nil)
+			w.must(err)
+		}
+		time.Sleep(3 * rotateEvery)
+		dials.Store(0)
+		if time.Sleep(time.Minute); dials.Load() > 3*60 {
+			w.Errorf("a quiet minute had %d dials", dials.Load())
 		}
 	})
 }

@@ -85,15 +85,18 @@ func startTopic(h *Host, name string) *Topic {
 	t.life, t.end = context.WithCancel(context.Background())
 	t.running.Go(t.keepLinked)
 	t.running.Go(func() {
-		for sleep(t.life, tickEvery) && !h.retire(t, true) {
-			t.tick()
+		for sleep(t.life, tickEvery) {
+			if t.tick(h.size()); h.retire(t, true) {
+				t.end()
+				h.forget(t)
+			}
 		}
-		t.end()
 	})
 	return t
 }
 
-func (t *Topic) tick() {
+// tick is told how many topics the node has.
+func (t *Topic) tick(topics int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
@@ -101,7 +104,7 @@ func (t *Topic) tick() {
 	t.chasePulls(now)
 	t.rejudge(now)
 	t.chaseReports()
-	t.scout(now)
+	t.scout(now, topics)
 }
 
 func (t *Topic) subscribe(listener net.Listener, judge Judge) {
@@ -168,7 +171,18 @@ func (t *Topic) status() Status {
 // Close ends the topic, after a wait for the node's posts to reach a neighbour. It returns how many may not have, since it was opened.
 // It does not wait for the judge.
 func (t *Topic) Close() (unsent int) {
+	t.shut()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	unsent, t.posts.dropped = t.posts.dropped, 0
+	t.host.unreported.Add(-int64(unsent))
+	return unsent
+}
+
+// shut is Close without the report. Any number of goroutines may call it.
+func (t *Topic) shut() {
 	t.host.retire(t, false)
+	defer t.host.forget(t)
 	began := time.Now()
 	patience, cancel := context.WithTimeout(t.life, closeLimit)
 	defer cancel()
@@ -181,9 +195,6 @@ func (t *Topic) Close() (unsent int) {
 	for name := range t.posts.unsent {
 		t.giveUp(name)
 	}
-	unsent, t.posts.dropped = t.posts.dropped, 0
-	t.host.unreported.Add(-int64(unsent))
-	return unsent
 }
 
 // leave has the links end once all posts are out, and reports whether those have that may still carry a post or a receipt.

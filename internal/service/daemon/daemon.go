@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast"
@@ -62,6 +63,9 @@ func Run(ctx context.Context, c Config) (err error) {
 	governor := newGovernor(c.Processors)
 	log := c.Node.Logger
 	file := watchNetworkFile(c.Node.NetworkFile, log)
+	if c.Node.Services = slices.Clone(c.Services); c.Archive {
+		c.Node.Services = append(c.Node.Services, requests.ArchiveService)
+	}
 	node, err := larkcast.StartOn(ctx, cmp.Or[machine.Machine](c.Machine, machine.Real{}), c.Node)
 	if err != nil {
 		return err

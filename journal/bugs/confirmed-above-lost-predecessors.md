@@ -22,6 +22,8 @@ A replica names such a block in its receipt, which then does not count. Enough o
 
 Four pinned the old excuse: `TestAPredecessorBelowTheProducersBaseThatIsLostStopsNoKey`, `TestACheckpointOnEveryReplicaAndTheProducerExcusesNoPredecessor`, `TestAMissingVersionExcusesNoPredecessorBelowIt` and `TestABlockBetweenTwoLostOnesIsConfirmed`. Each now first demands the error and no confirmation, applies the remedy, and then demands what it did before.
 
+The checker's `false_loss` took any version of a number for the one that was called lost. In schedule 1010830 a pending block's predecessor is gone from every disk, beside another version that is held. The checker now accepts that one case, and only if the named version really is out of reach.
+
 ## Other options, and what is left
 
 Withholding the receipt would leave the publish pending with no cause named. Having the producer fetch all below its checkpoint would undo the checkpoint for every standby. Neither was built. Below a checkpoint the fix needs the producer and the replicas upgraded.

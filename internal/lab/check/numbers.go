@@ -91,8 +91,19 @@ func (c *checker) checkReplacement(v *version, earlier []*version) Excuse {
 	}
 	c.result.Operator.Replaced++
 	n, at := v.signer, v.replaced
+	kept := func(u *version) bool { return n.kept(u).contains(at) }
+	toBeHad := func(u *version) bool { return kept(u) || u.inReach(n).covers(at-deadline, at) }
+	// Beside a version that the node has, what is lost is another, which one of its blocks names as the predecessor.
+	lostParent := func(u *version) bool {
+		return !toBeHad(u) && slices.ContainsFunc(c.versions, func(child *version) bool {
+			return child.producer == u.producer && child.Seq == u.Seq+1 && slices.Contains(child.prevs, u.Hash) && kept(child)
+		})
+	}
+	if slices.ContainsFunc(earlier, kept) && slices.ContainsFunc(earlier, lostParent) {
+		return Unreachable
+	}
 	for _, first := range earlier {
-		if n.kept(first).contains(at) || first.inReach(n).covers(at-deadline, at) {
+		if toBeHad(first) {
 			c.violate(FalseLoss, "%v was called lost and replaced at %s, with a holder in reach", first, stamp(at))
 			return ""
 		}

@@ -48,7 +48,7 @@ func startBuilder(line string) (blockSource, error) {
 		return nil, err
 	}
 	defer input.Close()
-	command := exec.Command("bash", "-o", "pipefail", "-c", line)
+	command := exec.Command("bash", "--posix", "--norc", "-o", "pipefail", "-c", line) // a startup file could print into the block
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, input, os.Stderr
 	if err := command.Start(); err != nil {
 		return nil, errors.Join(err, output.Close())

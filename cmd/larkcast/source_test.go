@@ -106,3 +106,18 @@ func TestABuilderCanWriteItsSpansToAPipe(t *testing.T) {
 		"--exec", "echo 0 5 > "+pipe+"; printf block")
 	must(t, command.Run())
 }
+
+func TestTheShellsStartupFilesAddNothingToABlock(t *testing.T) {
+	home := t.TempDir()
+	startup := filepath.Join(home, ".bashrc")
+	must(t, os.WriteFile(startup, []byte("echo banner\n"), 0o600))
+	for name, value := range map[string]string{"HOME": home, "BASH_ENV": startup, "SSH_CLIENT": "somewhere", "SHLVL": "0"} {
+		t.Setenv(name, value)
+	}
+	source, err := startBuilder("printf block")
+	must(t, err)
+	defer source.Close()
+	if body, err := readBlock(source); string(body) != "block" {
+		t.Errorf("the block is %q: %v", body, err)
+	}
+}

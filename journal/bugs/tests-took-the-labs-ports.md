@@ -21,3 +21,5 @@ All take theirs from `nodetest.Port`, in lots below the labs' range.
 ## Cost
 
 None.
+
+The first lots had 7 ports, and one test needs 9. Twenty runs on busy cores showed that, once.

@@ -13,8 +13,8 @@ import (
 const (
 	EndPort = 16384
 	// LotSize is how many ports a test can use, from the one that [Port] returns.
-	LotSize = 7
-	lots    = 1000
+	LotSize = 15
+	lots    = 500
 )
 
 // Port returns the first of some UDP and TCP ports on loopback that stay the test's while nothing has them open.

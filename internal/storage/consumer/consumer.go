@@ -54,6 +54,16 @@ type Consumer struct {
 	verified map[ident.Key]uint64
 	// moved is when the last of the marks came.
 	moved time.Duration
+	// created is zero if an earlier release made the consumer.
+	created time.Duration
+}
+
+// Passed is Seq on a node whose history begins after a position, which may settle a tentative mark.
+func (c *Consumer) Passed(base position.Position) uint64 {
+	if c.marks[base.Producer].Position == base {
+		return base.Seq
+	}
+	return c.Seq(base.Producer)
 }
 
 // Seq returns the number that the consumer has acknowledged of a producer.
@@ -163,6 +173,16 @@ func (all Set) Trusted(name string, producer ident.Key, node Node) position.Mark
 	return position.Mark{Position: position.Position{Producer: producer}}
 }
 
+// KeptSince returns since when there has been a consumer that began after a producer's number, or else now.
+func (all Set) KeptSince(producer ident.Key, began uint64, now time.Duration) time.Duration {
+	for _, c := range all {
+		if c.created < now && c.marks[producer].Began() == began {
+			now = c.created
+		}
+	}
+	return now
+}
+
 // With returns a set that also has a new consumer at some marks.
 func (all Set) With(name string, after []position.Mark, node Node) (Set, error) {
 	switch {
@@ -176,7 +196,7 @@ func (all Set) With(name string, after []position.Mark, node Node) (Set, error) 
 	all = maps.Clone(all)
 	all[name] = newConsumer()
 	all[name].marks.Advance(after...)
-	all[name].moved = node.Now()
+	all[name].moved, all[name].created = node.Now(), node.Now()
 	return all, nil
 }
 
@@ -234,6 +254,7 @@ func (all Set) After(a Ack) Set {
 	all = maps.Clone(all)
 	before := all[a.name]
 	all[a.name] = newConsumer()
+	all[a.name].created = before.created
 	maps.Copy(all[a.name].marks, before.marks)
 	maps.Copy(all[a.name].fallbacks, before.fallbacks)
 	all.Apply(a)

@@ -12,7 +12,8 @@ type Record struct {
 	Name string `json:"name"`
 	list
 	Fallbacks list                `json:"proven,omitzero"`
-	At        time.Duration       `json:"at_ns,omitempty"` // on the store's clock
+	At        time.Duration       `json:"at_ns,omitempty"`      // on the store's clock
+	Created   time.Duration       `json:"created_ns,omitempty"` // likewise, in a snapshot
 	Format1   []position.Position `json:"acked,omitempty"`
 }
 
@@ -39,7 +40,9 @@ func (a Ack) Record() Record {
 func (all Set) Records() (records []Record) {
 	for _, name := range all.Names() {
 		c := all[name]
-		records = append(records, Ack{name: name, to: c.marks.Sorted(), fallbacks: c.fallbacks.Sorted(), at: c.moved}.Record())
+		r := Ack{name: name, to: c.marks.Sorted(), fallbacks: c.fallbacks.Sorted(), at: c.moved}.Record()
+		r.Created = c.created
+		records = append(records, r)
 	}
 	return records
 }
@@ -61,6 +64,7 @@ func (all Set) Replay(records []Record, node Node) {
 		for _, p := range r.Format1 {
 			to = append(to, position.Old(p))
 		}
+		c.created = max(c.created, r.Created)
 		c.move(to, slices.Concat(r.Fallbacks.parse(), c.fallbacksFor(to, node)), r.At)
 	}
 }

@@ -21,9 +21,11 @@ type Registry struct {
 	node  Node
 	mu    *sync.RWMutex // guards node, and is taken after the lock of files
 	// Set changes only under both locks.
-	Set    Set
-	loaded []Record // until Replay
-	closed error
+	Set Set
+	// Snapshots counts the changes that may have added a consumer, removed one or moved one back. mu guards it.
+	Snapshots uint64
+	loaded    []Record // until Replay
+	closed    error
 }
 
 const consumersFile = "consumers"
@@ -187,6 +189,7 @@ func (r *Registry) replace(all Set) error {
 	}
 	r.mu.Lock()
 	r.Set = all
+	r.Snapshots++
 	r.mu.Unlock()
 	r.files.FillReserve()
 	return nil

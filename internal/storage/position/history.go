@@ -44,6 +44,8 @@ type History interface {
 	Outline(first, last uint64, near []uint64) []Block
 	// SavedSince returns the numbers that were saved after a serial, and the present serial.
 	SavedSince(serial uint64) (numbers []uint64, present uint64)
+	// Outdated reports whether a block has expired for the readers that began after a number.
+	Outdated(b Block, began uint64) bool
 }
 
 // pages returns the blocks from first to last, a few at a time. The first is not zero.

@@ -75,6 +75,7 @@ func (m Mark) through(at Position, history History, network Network, before func
 // All returns the mark of a reader that went on from m to a position, and took every held block up to its number.
 func (m Mark) All(at Position, history History, network Network) Mark {
 	r := NewReader(m, history, new(Memory))
+	r.vague = max(r.vague, r.began) // an application that has had every block may have had more than the node holds
 	r.lookAtAll(at.Seq, anchoredNumbers(at.Seq)...)
 	r.takeAll(network, func(b Block) bool { return b.Seq < at.Seq || b.Hash == at.Hash })
 	r.takeAll(network, func(Block) bool { return true })

@@ -80,6 +80,9 @@ func (m Mark) Skip(last uint64) Mark {
 	return t.Mark()
 }
 
+// Began returns the number after which the reader chose to begin.
+func (m Mark) Began() uint64 { return m.tree().began }
+
 // After reports whether a reader comes to m later than to another mark of its producer.
 func (m Mark) After(other Mark) bool {
 	if m.IsTentative() || other.IsTentative() {

@@ -24,6 +24,7 @@ type verdict struct {
 	parted   bool // and that branch is known to differ from the node's blocks nearby
 	beyond   bool // and that branch goes on above all the node's blocks
 	// hidden says that the block is unproven and nothing hints at a fork. It waits for the missing headers.
+	// An expired block from before the reader's start is hidden too.
 	hidden bool
 	// doubtful says that a hidden block is owed if those never come. That leaves out the ones which a reader
 	// began after, and archived ones: one stream that reads an archive would repeat it to all the others.
@@ -77,6 +78,9 @@ func (t *tree) judge(history History, first, last uint64, near ...uint64) *view 
 		b.doubtful = b.hidden && !b.Archived && (b.Seq > t.began || b.beyond && !t.open())
 		if b.corrects && b.taken && !t.tookCorrected(v, b) {
 			b.taken, b.unproven = false, true
+		}
+		if b.Seq <= t.began && (b.owed() || b.doubtful) && history.Outdated(b.Block, t.began) {
+			b.hidden, b.doubtful = true, false
 		}
 	}
 	t.summary.apply(v)

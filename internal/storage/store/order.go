@@ -105,6 +105,11 @@ func (s *Store) KnowsDowntime(h *block.Header) bool {
 	return true
 }
 
+// published returns when a block was, on a clock that goes on while the store is closed.
+func (x *index) published(e *entry) time.Duration {
+	return e.Saved + x.downtime(e.Saved) - e.Age - e.Downtime
+}
+
 // Order is a block's place among those of all producers: by the time of its publishing, as far as this
 // node knows it, and then by its saving.
 type Order struct {
@@ -122,7 +127,7 @@ func (s *Store) Order(h *block.Header) Order {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if e := s.index.of(h.Producer).find(h); e != nil {
-		return Order{e.Saved + s.index.downtime(e.Saved) - e.Age - e.Downtime, e.serial}
+		return Order{s.index.published(e), e.serial}
 	}
 	return Order{}
 }

@@ -67,6 +67,7 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 		r.dropThrough(h, min(outdated, released), none)
 		r.dropThrough(h, min(expired, released), r.young)
 		r.index.ageWanted(h)
+		r.space.leaseForConsumers(h)
 		r.dropFetched(h, released)
 		r.expireEvicted(h)
 		r.index.storeEnds(h)
@@ -202,6 +203,7 @@ func (r *retention) dropThrough(h *history, seq uint64, stays func(*entry) bool)
 	}
 	if last := passed[len(passed)-1].Header; last.Seq > h.beforeBase.Seq {
 		h.beforeBase, h.pruned = Position{Producer: last.Producer, Seq: last.Seq, Hash: last.Hash}, true
+		h.prunedBefore = r.index.clock
 		if len(h.versions(last.Seq)) > 1 {
 			h.beforeBase.Hash = ident.Hash{}
 		}

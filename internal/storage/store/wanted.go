@@ -33,6 +33,9 @@ type Leases struct {
 	index     *index
 	consumers *consumer.Registry
 	update    func(change func()) // changes the index, and wakes the streams
+	space     *space
+	// reviewed is the consumers' Snapshots when their leases were last set.
+	reviewed uint64
 }
 
 // lease is an asker's place among the blocks that are fetched only on request. Streams are never closed, so each Prune
@@ -243,7 +246,14 @@ type Hole struct {
 func (q *Leases) Wanted() (wanted []Hole) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if q.reviewed != q.consumers.Snapshots {
+		q.reviewed = q.consumers.Snapshots
+		for _, h := range q.index.inOrder {
+			q.space.leaseForConsumers(h)
+		}
+	}
 	q.index.wanted = slices.DeleteFunc(q.index.wanted, func(h *history) bool {
+		q.space.leaseForConsumers(h)
 		if hole, found := q.index.nextHole(h); found {
 			wanted = append(wanted, hole)
 		}
@@ -251,6 +261,18 @@ func (q *Leases) Wanted() (wanted []Hole) {
 		return !h.inWanted
 	})
 	return wanted
+}
+
+// leaseForConsumers keeps a lease at the lowest block below the base that a consumer is owed, and that is not known to be gone.
+// Peers would otherwise prune it before its stream comes.
+func (p *space) leaseForConsumers(h *history) {
+	hole := p.firstHole(h)
+	owed := hole <= h.beforeBase.Seq
+	if owed && h.keeper == 0 {
+		p.index.lastAsker++
+		h.keeper = p.index.lastAsker
+	}
+	p.index.setLease(h, lease{asker: h.keeper, seq: hole}, owed)
 }
 
 // nextHole turns the queue to the first lease that lacks a block in its reach, and returns the hole there.

@@ -108,6 +108,9 @@ func (h Held) Between(first, last uint64) []position.Block {
 // Outline is Between.
 func (h Held) Outline(first, last uint64, _ []uint64) []position.Block { return h.Between(first, last) }
 
+// Outdated reports whether a block had expired when it was saved.
+func (Held) Outdated(b position.Block, _ uint64) bool { return b.Expired }
+
 // SavedSince returns the numbers of the blocks after a serial, and the last serial.
 func (h Held) SavedSince(serial uint64) (numbers []uint64, present uint64) {
 	for _, b := range h {

@@ -66,7 +66,7 @@ func (c *Chain) Status() Status {
 		blocks, bytes := c.backlog(l)
 		s.BacklogBlocks, s.BacklogBytes = s.BacklogBlocks+blocks, s.BacklogBytes+bytes
 	}
-	if l := c.readiness.Spared(); l != nil && slices.ContainsFunc(c.wants.Of(l), func(w *intake.Want) bool { return w.Missed && w.Owed() }) {
+	if l, deferred := c.readiness.Spared(); l != nil && !deferred && slices.ContainsFunc(c.wants.Of(l), func(w *intake.Want) bool { return w.Missed && w.Owed() }) {
 		s.Spared = []ident.Key{l.Key}
 	}
 	for _, found := range c.heads.CurrentLags() {

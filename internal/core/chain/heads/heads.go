@@ -98,6 +98,7 @@ type Records interface {
 // Readiness is what this package needs of readiness.Tracker, which knows whether the node has caught up.
 type Readiness interface {
 	AwaitsAnswers(at env.Time) bool
+	CreditHeader()
 	Informed() bool
 	KeepGone(r *Row)
 	NoteFirstAnswer(first *Row)

@@ -39,7 +39,7 @@ func (tb *Table) Overdue(l *logs.Log, cl *Claim) bool {
 			return w.Owed() && tb.holdsOldSibling(w, cl)
 		}
 		held := cl.LongHeld(w.Header.Seq) || cl.Counted > l.Held()
-		return w.Owed() && (held || w.Header.Seq <= cl.Through && longMissed(w, tb.node.Now()))
+		return w.Owed() && tb.wants.Lags(w) && (held || w.Header.Seq <= cl.Through && longMissed(w, tb.node.Now()))
 	})
 }
 
@@ -56,8 +56,10 @@ func (tb *Table) isSibling(w *intake.Want) bool {
 
 // holdsOldSibling reports whether a claim's peer may have held an awaited sibling for SettleTime. A head does not say since when a version
 // is held, so the node takes the earliest time that is possible. Nor does it name every version, so an offer will do too.
+// Forks can differ for other causes, and no request for a deferred block ever shows that. So of one that few offer, only offers count.
 func (tb *Table) holdsOldSibling(w *intake.Want, cl *Claim) bool {
-	shown := slices.Contains(w.Holders(), cl.Row.Peer) || tb.logs.ShowsSibling(w.Log, &cl.Head)
+	fewOffer := w.NotYet() && len(w.Holders()) < local.Panel
+	shown := slices.Contains(w.Holders(), cl.Row.Peer) || !fewOffer && tb.logs.ShowsSibling(w.Log, &cl.Head)
 	return tb.node.Now()-max(w.Born, cl.agreed) >= local.SettleTime && shown && !w.LackedBy(cl.Row.Peer)
 }
 
@@ -101,6 +103,7 @@ func (tb *Table) CurrentLags() []Lag {
 
 // MayBeOverdue is overdue, but counts blocks whose headers are yet to be listed too.
 func (tb *Table) MayBeOverdue(l *logs.Log, cl *Claim) bool {
-	unmet := l.LacksLongHeld(&cl.Head) && cl.Settled <= cl.target || tb.logs.ShowsSibling(l, &cl.Head)
+	rejected := l.Through < cl.Settled && cl.Counted <= tb.wants.Surveyed(l)
+	unmet := l.LacksLongHeld(&cl.Head) && !rejected && cl.Settled <= cl.target || tb.logs.ShowsSibling(l, &cl.Head)
 	return tb.Overdue(l, cl) || cl.Open && !cl.Expired() && unmet
 }

@@ -34,7 +34,7 @@ func (ws *Wants) CannotTake(l *logs.Log, ref block.Ref) bool {
 	if w := ws.byRef[ref]; w != nil {
 		return ws.putOff(w) || w.rejected || w.Unserved && !w.Whole()
 	}
-	return slices.Contains(b.rejected, ref) || ws.failureOf(l, ref) != nil || ws.limiter.LimitOf(l) != "" ||
+	return ws.hasRejected(l, ref) || ws.failureOf(l, ref) != nil || ws.limiter.LimitOf(l) != "" ||
 		slices.ContainsFunc(b.unadmitted, func(u unadmitted) bool { return u.ref == ref && ws.refusal(l, &u.header, u.age) != "" })
 }
 

@@ -48,6 +48,7 @@ func New(node *local.Node, application func(*block.Header) judge.Verdict) *Wants
 	ws := &Wants{node: node}
 	ws.application, ws.byRef = application, map[block.Ref]*Want{}
 	ws.validation.rejected = rejections{}
+	ws.RememberRejections(sharedRejections)
 	ws.announcements = announcements{byRef: map[block.Ref]*announcement{}}
 	ws.validation.timer = ws.node.Env.NewTimer(ws.reconsider)
 	return ws
@@ -70,6 +71,7 @@ type backlog struct {
 	unserved         []*unserved     // oldest first
 	unadmitted       []unadmitted    // oldest first
 	rejected         []block.Ref     // by the application; oldest first
+	doubted          uint64          // the shared rejections up to this serial no longer stand
 	soughtInVain     []block.Ref     // blocks whose missing predecessors no peer has supplied; oldest first
 	rejectedSiblings []*block.Header // those of them whose numbers are held; latest first
 	judged           [2]env.Time     // when it last rejected the next block, and the one that a stream needs below the base
@@ -88,6 +90,7 @@ type Heads interface {
 	ClaimsSibling(l *logs.Log, seq uint64) bool
 	KnowsHolders() bool
 	MayBeHeld(l *logs.Log, seq uint64) bool
+	OnJudged(l *logs.Log, lister *peer.Peer, got Listing)
 	OtherHolder(l *logs.Log, seq uint64, not ident.Key) *peer.Peer
 	PlausibleAge(l *logs.Log, from *peer.Peer, seq uint64, age time.Duration) bool
 	RequestHeaders(l *logs.Log, of *peer.Peer, nonce uint32, spans []wire.Span, forks bool)

@@ -1,9 +1,12 @@
 package intake
 
 import (
+	"cmp"
+
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -11,13 +14,14 @@ import (
 // their two ends. It goes round and round, since another peer may have an accepted version of a number.
 type survey struct {
 	page    wire.Span // the last that was asked for
+	asked   uint64    // the highest number of any page
 	reached uint64    // the highest rejected number that a page has brought
 }
 
 // Survey returns the next page of a producer's survey up to a number, if its history stops at a rejected block.
 func (ws *Wants) Survey(l *logs.Log, of *peer.Peer, last uint64) []wire.Span {
 	s := &ws.backlogs.Of(l).survey
-	if rejected := ws.validation.rejected[l.Key]; len(rejected) == 0 || ws.needsRejected(rejected[len(rejected)-1]) {
+	if rejected := ws.validation.rejected[l.Key]; len(rejected) == 0 || ws.needsRejected(rejected[len(rejected)-1]) || !ws.RoomToList(l) {
 		return nil
 	}
 	gaps := ws.Gaps(l, of, max(s.page.Last, l.Through+local.MaxEntries)+1, last)
@@ -25,14 +29,17 @@ func (ws *Wants) Survey(l *logs.Log, of *peer.Peer, last uint64) []wire.Span {
 		return nil
 	}
 	s.page = wire.Span{First: gaps[0].First, Last: min(gaps[0].Last, gaps[0].First+local.MaxEntries-1)}
+	s.asked = max(s.asked, s.page.Last)
 	return []wire.Span{s.page}
 }
 
-// advances notes a rejected number, and reports whether the survey has never got that far.
-func (s *survey) advances(seq uint64) bool {
-	if seq <= s.reached || seq > s.page.Last {
-		return false
+// noteSurveyed tells a listing if a header is rejected, and the survey has never got that far.
+func (ws *Wants) noteSurveyed(l *logs.Log, h *block.Header, got *Listing) {
+	s := &ws.backlogs.Of(l).survey
+	if max(s.reached, l.Through) < h.Seq && h.Seq <= max(s.asked, l.Through+local.MaxEntries) && ws.HasRejected(l, h) {
+		s.reached, got.Surveyed = h.Seq, cmp.Or(got.Surveyed, h.Seq)
 	}
-	s.reached = seq
-	return true
 }
+
+// Surveyed returns the highest rejected number that a producer's survey has come to, or zero.
+func (ws *Wants) Surveyed(l *logs.Log) uint64 { return ws.backlogs.Of(l).survey.reached }

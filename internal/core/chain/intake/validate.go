@@ -17,8 +17,6 @@ const (
 	reconsiderEvery, reconsiderEach = 20 * time.Millisecond, 50 * time.Microsecond
 	// deferFor is how long a deferred header is kept that no peer claims.
 	deferFor = 20 * time.Second
-	// MaxRejected is how many rejected headers of one producer are remembered.
-	MaxRejected = 64
 	// The application is asked again after rejudgeEvery about a rejected block at which a stream waits, and that a
 	// peer still offers. Its state may have been behind, and the others may have built on the block.
 	rejudgeEvery = 10 * time.Second
@@ -28,6 +26,7 @@ type validation struct {
 	// deferred wants collect holders like any other, but are neither relayed nor fetched.
 	deferred []*Want
 	rejected rejections
+	shared   latestRejections
 	timer    *env.Timer
 }
 
@@ -43,17 +42,16 @@ func (ws *Wants) validate(l *logs.Log, h *block.Header) judge.Verdict {
 		return verdict
 	}
 	ref := h.Ref()
-	before := slices.Contains(awaited.rejected, ref)
+	before := ws.hasRejected(l, ref)
 	if verdict == judge.Accept || verdict == judge.NotYet {
 		if before {
-			awaited.rejected = slices.DeleteFunc(awaited.rejected, func(r block.Ref) bool { return r == ref })
-			awaited.judged = [2]env.Time{}
+			ws.withdrawRejection(l, ref)
 		}
 		return verdict
 	}
 	if !before {
 		ws.node.Env.Log.Warn("the application has rejected a block", "producer", h.Producer, "seq", h.Seq, "hash", h.Hash)
-		awaited.rejected = env.AppendLatest(awaited.rejected, MaxRejected, ref)
+		ws.addRejection(l, ref)
 	}
 	if l.WaitsAt(h.Seq) {
 		awaited.judged[local.One(h.Seq < l.Base)] = ws.node.Now()
@@ -70,7 +68,7 @@ func (ws *Wants) staysRejected(l *logs.Log, h *block.Header, ref block.Ref, now 
 	awaited := ws.backlogs.Of(l)
 	judged := awaited.judged[local.One(h.Seq < l.Base)]
 	due := l.WaitsAt(h.Seq) && (judged == 0 || now-judged >= rejudgeEvery)
-	return !due && slices.Contains(awaited.rejected, ref)
+	return !due && ws.hasRejected(l, ref)
 }
 
 // noteVerdict records what the application has last said of a want.
@@ -83,6 +81,9 @@ func (ws *Wants) noteVerdict(w *Want, verdict judge.Verdict) {
 	}
 	w.Pending, w.rejected = verdict == judge.Pending, verdict == judge.Reject
 	w.Deferred = w.Pending || verdict == judge.NotYet
+	if !w.Pending {
+		w.replaced = w.Deferred && ws.logs.Replaced(w.Header)
+	}
 }
 
 // VerdictsCame has the application asked about the deferred wants without the usual pause.
@@ -97,12 +98,15 @@ func (ws *Wants) postpone(w *Want) {
 func (ws *Wants) reconsider() {
 	ws.reconsiderHints()
 	v := &ws.validation
+	var judged []*Want
 	v.deferred = slices.DeleteFunc(v.deferred, func(w *Want) bool {
 		if ws.byRef[w.Ref] != w {
 			return true
 		}
 		verdict := ws.validate(w.Log, w.Header)
-		ws.noteVerdict(w, verdict)
+		if ws.noteVerdict(w, verdict); !w.Pending && w.listers != nil {
+			judged = append(judged, w)
+		}
 		switch {
 		case verdict == judge.Accept, verdict == judge.Reject && (w.asked || ws.needsRejected(w.Header)):
 			w.Trace.Accept(ws.node.Now())
@@ -118,6 +122,9 @@ func (ws *Wants) reconsider() {
 		}
 		return true
 	})
+	for _, w := range judged {
+		ws.creditListers(w)
+	}
 	if len(v.deferred) > 0 {
 		v.timer.Within(reconsiderEvery + time.Duration(len(v.deferred))*reconsiderEach)
 	}
@@ -133,7 +140,21 @@ func (ws *Wants) needsRejected(h *block.Header) bool {
 // DefersOwed reports whether the application puts off a block that peers serve.
 func (ws *Wants) DefersOwed() bool { return slices.ContainsFunc(ws.validation.deferred, (*Want).Owed) }
 
-// HasRejected reports whether the node remembers that its application rejected a block.
-func (ws *Wants) HasRejected(l *logs.Log, h *block.Header) bool {
-	return slices.Contains(ws.backlogs.Of(l).rejected, h.Ref())
+// OnlyDeferred reports whether all that the node awaits up to a number waits for the application to change a "not yet",
+// and some has since before a time. Blocks above a deferred one do, unless its number is held.
+func (ws *Wants) OnlyDeferred(l *logs.Log, last uint64, since env.Time) (long bool) {
+	for _, w := range ws.Of(l) {
+		switch {
+		case w.Header.Seq > last:
+			return long
+		case !w.Owed():
+		case !w.NotYet():
+			return false
+		case w.Noted <= since:
+			if long = true; w.Header.Seq > l.Through {
+				last = w.Header.Seq
+			}
+		}
+	}
+	return long
 }

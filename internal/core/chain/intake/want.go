@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
@@ -35,12 +36,30 @@ type Want struct {
 	Pending bool
 	// rejected says that the application has rejected it, and that it is fetched only so that streams can pass it.
 	rejected bool
+	// replaced says that the application has deferred it, and that the node holds its replacement.
+	replaced bool
+	// listers is the peers that have listed it while it was Pending. Its verdict shows whether that was of use.
+	listers  []*peer.Peer
 	asked    bool // the application has read it by its hash
 	credited int  // the bytes that have counted as service
 }
 
-// Owed reports whether peers are believed to serve the block.
-func (w *Want) Owed() bool { return w.body != nil || w.Offered() && !w.Unserved }
+// Awaited reports whether the node is incomplete without the block. All that decides readiness goes by it.
+// A block that the application rejects is no want, unless a stream or a read needs it.
+func (w *Want) Awaited() bool { return w.body != nil || !w.Unserved && !w.replaced }
+
+// Owed reports whether the block is awaited, and some peer is believed to serve it.
+func (w *Want) Owed() bool { return w.Awaited() && (w.body != nil || w.Offered()) }
+
+// NotYet reports whether that is the application's latest answer. Its silence is none.
+func (w *Want) NotYet() bool { return w.Deferred && !w.Pending }
+
+// Lags reports whether a running node is behind for the lack of a block, if that is old. Inside a run
+// of rejected ones the application first has SettleTime for its verdict, since it may be asked there again and again.
+func (ws *Wants) Lags(w *Want) bool {
+	inRun := w.Log.Through < w.Header.Seq && w.Header.Seq <= ws.Surveyed(w.Log)
+	return w.Awaited() && (!w.Pending || !inRun || ws.node.Now()-w.Noted >= local.SettleTime)
+}
 
 // savable reports whether the age is settled that the block is to be saved with, and its turn has come.
 func (ws *Wants) savable(w *Want) bool {

@@ -191,9 +191,11 @@ func (ks *Keys) holeWaitsHere(l *logs.Log) bool {
 		ks.limiter.LimitOf(l) != "" && slices.ContainsFunc(ks.heads.Claims(l), func(cl *heads.Claim) bool { return cl.Through > l.Through })
 }
 
-// WaiveHoles makes lost blocks of those that the node's keys lack and do not get. They do without the skipped ones that are lost.
+// WaiveHoles makes lost blocks of those that the node's keys lack and do not get. They do without the skipped ones
+// that are lost, and sign in spite of deferred ones.
 func (ks *Keys) WaiveHoles() {
 	for _, p := range ks.keys {
+		p.place.deferred = false
 		if lost := ks.Lost(p.Key); lost != nil && lost.Skipped {
 			p.forgone = lost.Seq
 		}

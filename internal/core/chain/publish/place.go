@@ -25,6 +25,8 @@ type place struct {
 	// unfollowed says that the key was unlisted, so the last start has not asked about it. Then a quorum must
 	// answer. unanswered says that none has within AnswerWait, and that publishes are refused until one does.
 	unfollowed, unanswered bool
+	// deferred says that the last start has done without blocks of the key that the application still defers. Publishes are refused meanwhile.
+	deferred bool
 	// rated says that the key's rate takes in the blocks that it signed in earlier runs and on other nodes.
 	rated bool
 
@@ -50,6 +52,9 @@ func (ks *Keys) TakePlaces(forced bool) {
 		l := ks.logs.Of(p.Key)
 		if l == nil || l.Closed() {
 			continue
+		}
+		if spared, deferred := ks.readiness.Spared(); spared == l && deferred && !forced {
+			p.place.deferred, p.place.elsewhere = true, true
 		}
 		ks.mayNumber(p)
 		ks.watchHole(p, l)
@@ -119,6 +124,11 @@ func (ks *Keys) reviewNumber(p *publisher, l *logs.Log) {
 		ks.publishNext()
 		return
 	}
+	if at.deferred {
+		at.deferred = slices.ContainsFunc(ks.wants.Of(l), func(w *intake.Want) bool { return w.Owed() && w.Deferred })
+		at.askedAt = now // the peers are asked once that is over
+		return
+	}
 	answered, overdue := ks.records.AskAround(p.Key, at.askedAt) && !ks.heads.HasOpenClaim(l), now-at.askedAt >= local.AnswerWait
 	enough := !at.unfollowed || ks.memory.Quorum(func(r *heads.Row) bool { return r.AsOf >= at.askedAt && !r.Blind })
 	switch {
@@ -142,7 +152,7 @@ func (ks *Keys) catchesUp(p *publisher, l *logs.Log) bool {
 		return h.state == coming && ks.limiter.LimitOf(l) != limits.OverShare
 	}
 	wants, _ := ks.wants.Between(l, l.Base, l.Top)
-	return slices.ContainsFunc(wants, func(w *intake.Want) bool { return w.Owed() && (w.Pending || !w.Deferred) })
+	return slices.ContainsFunc(wants, func(w *intake.Want) bool { return w.Owed() && !w.NotYet() })
 }
 
 // signed returns a header that the key is known to have signed for a draft's number, body and label, or nil.

@@ -124,7 +124,7 @@ func (tr *Tracker) lacksOldBlock() bool {
 // lagsByAge returns the producers of which the node awaits a block of at least some age.
 func (tr *Tracker) lagsByAge(age time.Duration) (found []heads.Lag) {
 	for w := range tr.wants.All() {
-		old := !w.Unserved && tr.node.Now()-w.Born >= age
+		old := tr.wants.Lags(w) && tr.node.Now()-w.Born >= age
 		if old && !slices.ContainsFunc(found, func(f heads.Lag) bool { return f.Producer == w.Log.Key }) {
 			found = append(found, heads.Lag{Producer: w.Log.Key, Greedy: tr.limiter.Greedy(w.Log)})
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/chain/replica"
 	"github.com/larkcast/larkcast/internal/env"
@@ -37,8 +36,7 @@ type Tracker struct {
 	lapse Reason // Behind or CannotSave, or empty; always empty during a start
 	// located says that peers have told where each producer's history begins.
 	located bool
-	// spared is the producer whose backlog the last start did not wait for, or nil.
-	spared *logs.Log
+	spared  sparing // by the last start
 
 	suspend   int      // the number of the last that was seen
 	inTouch   env.Time // when a peer was last heard, or Never if none has been since a start began or was forced

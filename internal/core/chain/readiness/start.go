@@ -57,7 +57,9 @@ type start struct {
 	open  int // claims, at the last review
 	// fetched is the bytes of each producer's blocks from before the start that the node has saved in it.
 	fetched map[*logs.Log]int64
-	large   *logs.Log // the one producer that is spared for its backlog, or nil
+	// advanced is when the last of those was saved, or else since. An application that defers blocks is not stuck while that moves.
+	advanced env.Time
+	spared   sparing
 
 	unmet      map[*heads.Row]bool // the rows that have named something which the node has yet to save
 	recalled   map[*heads.Row]bool // those whose sessions have ended, and whose peers are being dialed again
@@ -65,6 +67,13 @@ type start struct {
 	// settled is the rows that have counted since the wait for answers ended. What they name later holds the start only until
 	// its headers show its age, and after caughtUp not at all. Nodes that start together would else chase each other's heads for as long as blocks overlap.
 	settled map[*heads.Row]bool
+}
+
+// sparing is the one producer that a start does not wait for, if log is set.
+type sparing struct {
+	log *logs.Log
+	// deferred says that the application keeps deferring its blocks. Otherwise its backlog is large.
+	deferred bool
 }
 
 // lateness marks a peer that a start met after its wait for answers. It waits for what the peer names only
@@ -90,7 +99,7 @@ func (tr *Tracker) BeginStart(cause Reason) {
 	tr.lapse = ""
 	tr.inTouch = env.Never
 	tr.start = &start{
-		cause: cause, since: now, id: tr.node.Env.Rand.Uint32() | 1, interrupted: tr.start != nil, keptStore: tr.node.Store.Begun(),
+		cause: cause, since: now, advanced: now, id: tr.node.Env.Rand.Uint32() | 1, interrupted: tr.start != nil, keptStore: tr.node.Store.Begun(),
 		answeredAt: env.Never, quorumAt: env.Never, caughtUp: env.Never, named: map[*logs.Log]uint64{}, fetched: map[*logs.Log]int64{},
 		unmet: map[*heads.Row]bool{}, recalled: map[*heads.Row]bool{}, latecomers: map[*heads.Row]lateness{},
 		settled: map[*heads.Row]bool{},
@@ -268,20 +277,17 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 	clear(s.unmet)
 	s.forgetDropped()
 	s.open = 0
-	var large *logs.Log
+	s.spared = tr.toSpare()
 	for _, l := range tr.heads.Claimed() {
 		own := tr.node.Signs(l.Key)
 		greedy := tr.limiter.Greedy(l)
-		spared := !own && large == nil && tr.oneOfSeveral(l.Key) && tr.missedBytes(l) > spareBacklog
 		for _, cl := range tr.heads.Claims(l) {
 			if !s.waitOver(tr.node.Now()) {
 				s.named[l] = max(s.named[l], cl.Top)
 			}
 			switch {
-			case cl.Row.State == heads.Dropped || s.latecomers[cl.Row] != 0 || greedy && (tr.limiter.LimitOf(l) == limits.OverShare || cl.OverLimit):
-			case s.settled[cl.Row] && s.caughtUp != env.Never:
-			case spared:
-				large = l
+			case !tr.heeds(l, cl):
+			case l == s.spared.log && (!s.spared.deferred || tr.onlyDeferred(l, cl)):
 			case cl.Open && !s.settled[cl.Row]:
 				s.unmet[cl.Row] = true
 				s.open += local.One(!s.givesUpOn(cl.Row, tr.node.Now()))
@@ -292,7 +298,6 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 			}
 		}
 	}
-	s.large = large
 	for _, r := range tr.heads.Rows() {
 		if s.waitOver(tr.node.Now()) && tr.counts(r) && s.latecomers[r] == 0 {
 			s.settled[r] = true
@@ -300,8 +305,8 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 	}
 	// Later answers and announcements can name such blocks too.
 	for w := range tr.wants.All() {
-		if w.Log != large && !tr.limiter.Greedy(w.Log) {
-			if !w.Unserved && s.awaits(w) {
+		if !tr.spares(w) {
+			if w.Awaited() && s.awaits(w) {
 				waits = true
 				if tr.getsOwnTime(w) {
 					s.watchdog.allow(w.Ref, w.Noted)
@@ -311,6 +316,43 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 		}
 	}
 	return waits || s.open > 0 || tr.wants.AwaitsHeaders(), waitsForRoom
+}
+
+// toSpare picks the producer to spare, among those beside which another is active: the first with a large backlog,
+// or else the one whose deferred blocks keep most claims open.
+func (tr *Tracker) toSpare() (spared sparing) {
+	most := 0
+	for _, l := range tr.heads.Claimed() {
+		if !tr.oneOfSeveral(l.Key) {
+			continue
+		}
+		if !tr.node.Signs(l.Key) && tr.missedBytes(l) > spareBacklog && slices.ContainsFunc(tr.heads.Claims(l), func(cl *heads.Claim) bool { return tr.heeds(l, cl) }) {
+			return sparing{log: l}
+		}
+		if held := local.Count(tr.heads.Claims(l), func(cl *heads.Claim) bool { return tr.onlyDeferred(l, cl) }); held > most {
+			spared, most = sparing{log: l, deferred: true}, held
+		}
+	}
+	return spared
+}
+
+// heeds reports whether a claim can hold up the start.
+func (tr *Tracker) heeds(l *logs.Log, cl *heads.Claim) bool {
+	s := tr.start
+	overLimit := tr.limiter.Greedy(l) && (tr.limiter.LimitOf(l) == limits.OverShare || cl.OverLimit)
+	return cl.Row.State != heads.Dropped && s.latecomers[cl.Row] == 0 && !overLimit && (!s.settled[cl.Row] || s.caughtUp == env.Never)
+}
+
+// onlyDeferred reports whether a claim waits only for an application that has taken none of the missed blocks for ServiceWindow.
+func (tr *Tracker) onlyDeferred(l *logs.Log, cl *heads.Claim) bool {
+	since := tr.node.Now() - local.ServiceWindow
+	return tr.start.advanced <= since && tr.heads.OnlyDeferred(l, cl, since)
+}
+
+// spares reports whether the start does without a block for its producer's sake.
+func (tr *Tracker) spares(w *intake.Want) bool {
+	spared := tr.start.spared
+	return w.Log == spared.log && (!spared.deferred || w.Deferred) || tr.limiter.Greedy(w.Log)
 }
 
 // getsOwnTime reports whether a block gets a wait for service from its header on. A stream of new headers
@@ -334,8 +376,7 @@ func (tr *Tracker) mayBeServed(w *intake.Want, at env.Time) bool {
 func (tr *Tracker) awaitsPushes() bool {
 	s, now := tr.start, tr.node.Now()
 	for w := range tr.wants.All() {
-		spared := w.Log == s.large || tr.limiter.Greedy(w.Log) || w.Unserved
-		if !w.Pushed || spared || !s.cameWhileCatchingUp(w) || now-w.Noted >= local.ServiceWindow {
+		if !w.Pushed || !w.Awaited() || tr.spares(w) || !s.cameWhileCatchingUp(w) || now-w.Noted >= local.ServiceWindow {
 			continue
 		}
 		if now-w.Noted <= longArrival || w.Arrived() > 0 || tr.mayBeServed(w, now) {
@@ -376,6 +417,9 @@ func (tr *Tracker) NoteSaved(l *logs.Log, h *block.Header, published env.Time) {
 	delete(s.watchdog.own, h.Ref())
 	if published < s.since {
 		s.fetched[l] += int64(h.Size)
+		if !tr.limiter.Greedy(l) {
+			s.advanced = tr.node.Now()
+		}
 	}
 }
 
@@ -407,9 +451,10 @@ func (tr *Tracker) endStart() {
 		tr.inTouch = env.Never // the operator knows of the silence
 	}
 	tr.node.Table.EndRollCall()
-	tr.spared = s.large
-	if s.large != nil {
-		tr.node.Env.Log.Warn("the node does not wait for the large backlog of one producer", "producer", s.large.Key)
+	if tr.spared = s.spared; s.spared.deferred {
+		tr.node.Env.Log.Warn("the node does not wait for the deferred blocks of one producer", "producer", s.spared.log.Key)
+	} else if s.spared.log != nil {
+		tr.node.Env.Log.Warn("the node does not wait for the large backlog of one producer", "producer", s.spared.log.Key)
 	}
 	if !s.forced && !tr.keepsUp() {
 		tr.lapse = Behind
@@ -470,5 +515,5 @@ func (tr *Tracker) StartLongAnswered() bool {
 	return at != env.Never && tr.node.Now()-at >= local.AnswerWait
 }
 
-// Spared returns the producer whose backlog the last start did not wait for, or nil.
-func (tr *Tracker) Spared() *logs.Log { return tr.spared }
+// Spared returns the producer that the last start did not wait for, or nil, and whether the cause was its deferred blocks or else its backlog.
+func (tr *Tracker) Spared() (l *logs.Log, deferred bool) { return tr.spared.log, tr.spared.deferred }

@@ -121,7 +121,7 @@ func (tr *Tracker) credit(watchdogs []*Watchdog, w *intake.Want, bytes int) {
 	}
 }
 
-// CreditHeader counts a header that shows where a history begins. Of an idle producer there is no more to fetch.
+// CreditHeader counts a header that is progress with nothing to fetch: it shows where a history begins, or takes a survey further.
 func (tr *Tracker) CreditHeader() {
 	if s := tr.start; s != nil {
 		s.watchdog.add(tr.node.Now(), leastBlock)

@@ -112,7 +112,11 @@ func (n *Node) askAboutBlocks() func(*block.Header) Verdict {
 		Answered: func() { _ = n.driver.Do(func() { n.core.Chain.VerdictsCame() }) }, // a closed node needs none
 	})
 	return func(h *block.Header) Verdict {
-		return queue.Ask([]block.Header{*h}, func(int) Block { return blockOf(h, nil) }, 0)[0]
+		verdict := queue.Ask([]block.Header{*h}, func(int) Block { return blockOf(h, nil) }, 0)[0]
+		if verdict == NotYet && queue.Fault() != nil {
+			return judge.Pending // a start may do without a deferred block, but only on the judge's own word
+		}
+		return verdict
 	}
 }
 

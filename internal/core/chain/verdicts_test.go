@@ -67,7 +67,9 @@ func TestAGrowingRunOfRejectedBlocksHoldsUpNeitherARunningNodeNorAStart(t *testi
 				}
 				n.restart(nil)
 				judging()
-				w.until(5*time.Second+10*delay, "it is ready", n.Ready)
+				began := w.clock.Now()
+				w.until(15*time.Second+20*delay, "it is ready", n.Ready)
+				t.Logf("ready after %v", w.clock.Now()-began)
 				n.stays(true, 15*time.Second)
 			})
 		}

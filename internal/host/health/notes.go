@@ -72,12 +72,15 @@ func producerNotes(s *chain.Status) (notes []Note) {
 			"even if it was confirmed, until you read it by its hash. Check where that key is signing.", h.Seq, h.Producer)})
 	}
 	for _, d := range s.Declined {
-		code, did := "block_rejected", "rejected"
+		code, did, remedy := "block_rejected", "rejected", "It goes on once an accepted block replaces or follows that one."
 		if d.Verdict == judge.NotYet {
 			code, did = "block_deferred", "keeps deferring"
+			if remedy = "Have the judge accept or reject the block, or its producer replace it."; s.Why == chain.Behind {
+				remedy += " `larkcast force-ready` ends a start that waits for it."
+			}
 		}
-		notes = append(notes, Note{code, fmt.Sprintf("The application %s block %d of %s, with hash %s. That producer's stream waits there.",
-			did, d.Header.Seq, d.Header.Producer, d.Header.Hash)})
+		notes = append(notes, Note{code, fmt.Sprintf("The application %s block %d of %s, with hash %s. That producer's stream waits there. %s",
+			did, d.Header.Seq, d.Header.Producer, d.Header.Hash, remedy)})
 	}
 	return notes
 }

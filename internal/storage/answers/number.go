@@ -45,6 +45,8 @@ type Request struct {
 	// Behind says that the requests before it have just got the numbers below, and are to be saved with it.
 	// None of them has its content. Unless it gets the next number, the answer means nothing.
 	Behind bool
+	// Refused has headers of the key whose blocks the node will not fetch, because its application keeps them out.
+	Refused []*block.Header
 	// Now is the time, as the store counts it.
 	Now env.Time
 	// Attempt, unless it is nil, will tell what has become of a new number.
@@ -111,15 +113,32 @@ func (b *Book) choose(l *ledger, r Request, next uint64, latest *block.Header) (
 	default:
 		firstTry = max(alike(unreturned), alike(returned))
 	}
-	switch {
+	switch doubt := r.doubtAbove(l.accounted, next, latest); {
 	case firstTry != 0:
 		return 0, &AmbiguousError{firstTry, next}
-	case latest != nil && l.accounted < latest.Seq:
-		return 0, ErrUnseen
+	case doubt != nil:
+		return 0, doubt
 	case b.mayLieUnseen(l, r), r.ID != "" && l.last(query{trait: madeElsewhere}, retained) != 0:
 		return 0, &AmbiguousError{0, next} // a node that has signed for the key may have the first try pending
 	}
 	return next, nil
+}
+
+// doubtAbove returns an error if the first try may be among the blocks that the node lacks, between one number and the latest header.
+// Of a refused block the header is enough. Those above one are not coming either, so nobody is told to wait for them.
+func (r *Request) doubtAbove(accounted, next uint64, latest *block.Header) error {
+	for seq := accounted + 1; latest != nil && seq < latest.Seq; seq++ {
+		switch {
+		case slices.ContainsFunc(r.Refused, func(h *block.Header) bool { return h.Seq == seq && ContentOf(h) == r.Content }):
+			return &AmbiguousError{seq, next}
+		case slices.ContainsFunc(r.Refused, func(h *block.Header) bool { return h.Seq == seq }):
+		case seq == accounted+1:
+			return ErrUnseen
+		default:
+			return &AmbiguousError{0, next}
+		}
+	}
+	return nil
 }
 
 // mayLieUnseen reports whether a request's first try may be among the blocks that the book has never seen. For one that

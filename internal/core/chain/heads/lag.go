@@ -103,7 +103,6 @@ func (tb *Table) CurrentLags() []Lag {
 
 // MayBeOverdue is overdue, but counts blocks whose headers are yet to be listed too.
 func (tb *Table) MayBeOverdue(l *logs.Log, cl *Claim) bool {
-	rejected := l.Through < cl.Settled && cl.Counted <= tb.wants.Surveyed(l)
-	unmet := l.LacksLongHeld(&cl.Head) && !rejected && cl.Settled <= cl.target || tb.logs.ShowsSibling(l, &cl.Head)
+	unmet := l.LacksLongHeld(&cl.Head) && !tb.wants.Surveyed(l, cl.Counted) && cl.Settled <= cl.target || tb.logs.ShowsSibling(l, &cl.Head)
 	return tb.Overdue(l, cl) || cl.Open && !cl.Expired() && unmet
 }

@@ -109,3 +109,12 @@ func (ws *Wants) RefusedNext(l *logs.Log) *block.Header {
 	}
 	return nil
 }
+
+// NotComing is Refused, unless some other block of the producer is on its way.
+func (ws *Wants) NotComing(key ident.Key) []*block.Header {
+	l := ws.logs.Of(key)
+	if l == nil || slices.ContainsFunc(ws.Of(l), func(w *Want) bool { return w.Awaited() && !w.NotYet() }) {
+		return nil
+	}
+	return ws.Refused(l)
+}

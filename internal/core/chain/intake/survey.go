@@ -41,5 +41,7 @@ func (ws *Wants) noteSurveyed(l *logs.Log, h *block.Header, got *Listing) {
 	}
 }
 
-// Surveyed returns the highest rejected number that a producer's survey has come to, or zero.
-func (ws *Wants) Surveyed(l *logs.Log) uint64 { return ws.backlogs.Of(l).survey.reached }
+// Surveyed reports whether a number lies in a run of rejected blocks above all that are held, as far as the survey has come.
+func (ws *Wants) Surveyed(l *logs.Log, seq uint64) bool {
+	return l.Beyond == 0 && l.Through < seq && seq <= ws.backlogs.Of(l).survey.reached
+}

@@ -54,10 +54,10 @@ func (w *Want) Owed() bool { return w.Awaited() && (w.body != nil || w.Offered()
 // NotYet reports whether that is the application's latest answer. Its silence is none.
 func (w *Want) NotYet() bool { return w.Deferred && !w.Pending }
 
-// Lags reports whether a running node is behind for the lack of a block, if that is old. Inside a run
-// of rejected ones the application first has SettleTime for its verdict, since it may be asked there again and again.
+// Lags reports whether a running node is behind for the lack of a block, if that is old. Above a
+// rejected one the application first has SettleTime for its verdict, since in a long run some verdict is always to come.
 func (ws *Wants) Lags(w *Want) bool {
-	inRun := w.Log.Through < w.Header.Seq && w.Header.Seq <= ws.Surveyed(w.Log)
+	inRun := w.Log.Through < w.Header.Seq && ws.Surveyed(w.Log, w.Log.Through+1)
 	return w.Awaited() && (!w.Pending || !inRun || ws.node.Now()-w.Noted >= local.SettleTime)
 }
 

@@ -195,7 +195,10 @@ func (ks *Keys) holeWaitsHere(l *logs.Log) bool {
 // that are lost, and sign in spite of deferred ones.
 func (ks *Keys) WaiveHoles() {
 	for _, p := range ks.keys {
-		p.place.deferred = false
+		if p.place.deferred { // peers hold those blocks
+			p.place.deferred = false
+			continue
+		}
 		if lost := ks.Lost(p.Key); lost != nil && lost.Skipped {
 			p.forgone = lost.Seq
 		}
@@ -225,7 +228,7 @@ func (ks *Keys) lost(p *publisher, l *logs.Log) *LostError {
 
 // withheld returns the block that a key has lacked for ServiceWindow or more without a verdict, or nil.
 func (p *publisher) withheld() *Withheld {
-	if h := &p.place.hole; h.state == stalled {
+	if h := &p.place.hole; h.state == stalled && !p.place.deferred {
 		return &Withheld{p.Key, h.seq, h.holder}
 	}
 	return nil

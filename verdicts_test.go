@@ -1,0 +1,53 @@
+package larkcast_test
+
+import (
+	"context"
+	"crypto"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+func TestAStandbyNumbersABlockAboveRejectedOnes(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 3)
+	primary, standby := net.Members[1], net.Members[2]
+	primary.Config.Signers, standby.Config.Signers = []crypto.Signer{sharedPrivate}, []crypto.Signer{sharedPrivate}
+	standby.Config.JudgeBlock = func(larkcast.Block) larkcast.Verdict { return larkcast.Reject }
+	net.Network.Producers, net.Network.Confirmations = append(net.Network.Producers, sharedKey), 1
+	net.Write()
+	net.StartAll()
+	mustPublish(t, primary, shared(1, "one"))
+	mustPublish(t, primary, shared(2, "two"))
+	must(t, standby.Close())
+	must(t, standby.Start().WaitReady(nodetest.Context(t)))
+	var id larkcast.BlockID
+	var err error
+	nodetest.Until(t, "the standby stops saying to try again", func() bool {
+		id, err = standby.PublishDraft(nodetest.Context(t), shared(larkcast.NextSeq, "three"))
+		return !errors.Is(err, larkcast.ErrNotReady)
+	})
+	if err != nil || id.Seq != 3 {
+		t.Errorf("it got number %d: %v", id.Seq, err)
+	}
+}
+
+func TestAStartSparesNoBlockForAJudgeThatFails(t *testing.T) {
+	t.Parallel()
+	members := sharing(t, sharedPrivate, sharedPrivate)
+	judging := members[1]
+	must(t, judging.Close())
+	mustPublish(t, members[0], larkcast.Draft{Body: []byte("sound")})
+	must(t, judging.Start().WaitReady(nodetest.Context(t)))
+	must(t, judging.Close())
+	mustPublish(t, members[2], shared(1, "missed"))
+	judging.Config.Judges.Blocks = func(context.Context, []larkcast.Block) ([]larkcast.Verdict, error) { return nil, errors.New("away") }
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	if judging.Start().WaitReady(ctx) == nil {
+		t.Error("it is ready without the block")
+	}
+}

@@ -3,6 +3,8 @@ package cometbft
 import (
 	"testing"
 
+	"github.com/cometbft/cometbft/types"
+
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
@@ -21,6 +23,14 @@ var (
 	EncodeVote    = encodeVote
 	Take          = (*Node).take
 )
+
+// SplitNoProposal makes the process propose as an earlier release does.
+func SplitNoProposal() {
+	bodiesOf = func(p *types.Proposal, parts *types.PartSet) ([][]byte, error) {
+		whole, err := encodeProposal(p, parts)
+		return [][]byte{whole}, err
+	}
+}
 
 // Swap is a search in which a peer is swapped.
 func (n *Node) Swap() { n.peers.refill(true) }

@@ -31,6 +31,7 @@ type inbox struct {
 	voters    map[larkcast.Key]*voter
 	proposals map[larkcast.Key][]*proposal // in the stream's order
 	offered   turn                         // the last for which consensus was given a proposal
+	shared    *types.PartSetHeader         // of that proposal, if it came in shares
 	positions positions                    // just before each producer's first waiting proposal
 	moved     bool                         // since the positions were last saved
 }
@@ -266,6 +267,9 @@ func (in *inbox) giveProposals(rs *cstypes.RoundState) error {
 		return p.turn == now && p.id.Producer == proposer && rs.Proposal == nil && in.offered != now
 	}
 	mayFit := func(p *proposal) bool {
+		if !lacksBlock(rs) && rs.Proposal == nil && in.offered == now && in.shared != nil { // consensus has yet to take its first share
+			return p.header == nil || p.header.Equals(*in.shared)
+		}
 		return lacksBlock(rs) && (p.header == nil || rs.ProposalBlockParts.HasHeader(*p.header))
 	}
 	for _, queue := range in.proposals {
@@ -281,14 +285,19 @@ func (in *inbox) giveProposals(rs *cstypes.RoundState) error {
 				continue
 			}
 			if p.header = new(parts.Header()); opens(p) {
-				in.offered, err = now, in.to.SetProposal(signed, sourceID(proposer))
+				in.offered, in.shared, err = now, nil, in.to.SetProposal(signed, sourceID(proposer))
+				if !parts.IsComplete() {
+					in.shared = p.header
+				}
 			} else if !mayFit(p) {
 				continue
 			}
 			p.given = now
 			in.count(&in.stats.Proposals, 1)
 			for i := 0; i < int(parts.Total()) && err == nil; i++ {
-				err = in.to.AddProposalBlockPart(now.height, now.round, parts.GetPart(i), sourceID(p.id.Producer))
+				if part := parts.GetPart(i); part != nil {
+					err = in.to.AddProposalBlockPart(now.height, now.round, part, sourceID(p.id.Producer))
+				}
 			}
 			if err != nil {
 				return err
@@ -308,7 +317,7 @@ func (in *inbox) load(p *proposal) (*types.Proposal, *types.PartSet, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return decodeProposal(p.turn, b.Body)
+	return decodeBody(p.turn, b.Body)
 }
 
 // takesVote reports whether consensus can use a vote now. Late precommits of the last commit go into the next block.

@@ -73,3 +73,29 @@ func TestTheVotesCanChooseASibling(t *testing.T) {
 		t.Errorf("after the height, the position is %v and %v wait", in.positions[key], in.proposals)
 	}
 }
+
+func TestAProposalThatIsLargerThanABlockComesInShares(t *testing.T) {
+	t.Parallel()
+	producer, ctx := nodetest.Running(t, 1)[0], nodetest.Context(t)
+	key := producer.Key()
+	in, err := newInbox(&Node{lark: producer.Node, ctx: ctx, log: log.NewNopLogger()}, nil)
+	nodetest.Must(t, err)
+	var got recorder
+	in.to = &got
+	p, parts := someProposal(turn{7, 0}, int(types.DefaultBlockParams().MaxBytes))
+	bodies, err := bodiesOf(p, parts)
+	nodetest.Must(t, err)
+	rs := &cstypes.RoundState{Height: 7, Validators: types.NewValidatorSet([]*types.Validator{types.NewValidator(ed25519.PubKey(key[:]), 1)})}
+	for _, body := range bodies {
+		in.proposals[key] = append(in.proposals[key], &proposal{turn: turn{7, 0}, id: producer.MustPublish(body)})
+		nodetest.Must(t, in.giveProposals(rs))
+	}
+	root := string(parts.Hash())
+	if want := append([]string{"proposal " + root}, slices.Repeat([]string{"part " + root}, int(parts.Total()))...); !slices.Equal(got.given, want) {
+		t.Errorf("consensus got %d messages, want %d", len(got.given), len(want))
+	}
+	bodies[1][1000]++
+	if _, _, err := decodeBody(turn{7, 0}, bodies[1]); err == nil {
+		t.Error("a share with a false part has passed")
+	}
+}

@@ -25,6 +25,9 @@ import (
 // The shortest retention that can be set is an hour. With forgetfulFile next to its network file, a test's node has one of seconds.
 const forgetfulFile = "forgetful"
 
+// With unsplitFile there, it cannot broadcast a proposal that is larger than a block.
+const unsplitFile = "unsplit"
+
 type forgetful struct{ machine.Real }
 
 func (forgetful) OpenStore(disk store.FS, o store.Options) (*store.Store, error) {
@@ -35,6 +38,9 @@ func (forgetful) OpenStore(disk store.FS, o store.Options) (*store.Store, error)
 
 func TestMain(m *testing.M) {
 	*cometbft.StartLarkcast = func(ctx context.Context, c larkcast.Config) (*larkcast.Node, error) {
+		if _, err := os.Stat(filepath.Join(filepath.Dir(c.NetworkFile), unsplitFile)); err == nil {
+			cometbft.SplitNoProposal()
+		}
 		if _, err := os.Stat(filepath.Join(filepath.Dir(c.NetworkFile), forgetfulFile)); err == nil {
 			return larkcast.StartOn(ctx, forgetful{}, c)
 		}

@@ -90,7 +90,7 @@ func (n *Node) publishProposals(complete <-chan struct{}) {
 			if rs.Proposal != nil && rs.Proposal != last && rs.ProposalBlock != nil && proposerOf(rs.Validators) == n.key &&
 				rs.ProposalBlockParts.HasHeader(rs.Proposal.BlockID.PartSetHeader) {
 				last = rs.Proposal
-				n.broadcast("proposal", rs.Height, func() error { return n.publish(rs) })
+				n.publish(rs)
 			}
 		case <-n.ctx.Done():
 			return
@@ -99,14 +99,20 @@ func (n *Node) publishProposals(complete <-chan struct{}) {
 }
 
 // publish waits for no confirmation, since the votes say what became of the block.
-func (n *Node) publish(rs *cstypes.RoundState) error {
-	body, err := encodeProposal(rs.Proposal, rs.ProposalBlockParts)
-	if err != nil {
-		return err
+func (n *Node) publish(rs *cstypes.RoundState) {
+	bodies, err := bodiesOf(rs.Proposal, rs.ProposalBlockParts)
+	for _, body := range bodies {
+		n.broadcast("proposal", rs.Height, func() error {
+			if err != nil {
+				return err
+			}
+			draft := larkcast.Draft{Producer: n.key, Label: turn{rs.Height, rs.Round}.String(), Body: body, NoCopy: true, Patience: stallTime}
+			if len(bodies) == 1 {
+				draft.Known = n.pool.spans(body, len(body)-int(rs.ProposalBlockParts.ByteSize()), rs.ProposalBlock.Txs)
+			}
+			return submitProposal(n.ctx, n.lark, draft)
+		})
 	}
-	draft := larkcast.Draft{Producer: n.key, Label: turn{rs.Height, rs.Round}.String(), Body: body, NoCopy: true, Patience: stallTime}
-	draft.Known = n.pool.spans(body, len(body)-int(rs.ProposalBlockParts.ByteSize()), rs.ProposalBlock.Txs)
-	return submitProposal(n.ctx, n.lark, draft)
 }
 
 // submitProposal takes any number for a draft. Larkcast's numbers mean nothing to consensus, readers take siblings, and a

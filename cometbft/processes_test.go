@@ -138,6 +138,7 @@ func TestAPausedValidatorCatchesUp(t *testing.T) {
 
 func TestWhatIsTooLargeToBroadcastComesByCatchUp(t *testing.T) {
 	c := newChain(t, 4, 40_000)
+	must(t, os.WriteFile(filepath.Join(c.dir, unsplitFile), nil, 0o600))
 	for _, n := range c.nodes {
 		n.Comet.Consensus.TimeoutPropose = time.Minute
 	}

@@ -94,6 +94,57 @@ func decodeProposal(at turn, body []byte) (*types.Proposal, *types.PartSet, erro
 	return head.Proposal, parts, nil
 }
 
+// shareParts is how many of CometBFT's parts go into a share. It leaves room for their proofs.
+const shareParts = int(larkcast.MaxBlockSize / (types.BlockPartSizeBytes + 1<<10))
+
+// bodiesOf returns a proposal as one body, or else as shares that each fit a block: some parts with their proofs, and then the signed proposal.
+var bodiesOf = func(p *types.Proposal, parts *types.PartSet) (bodies [][]byte, err error) {
+	if whole, err := encodeProposal(p, parts); len(whole) <= larkcast.MaxBlockSize {
+		return [][]byte{whole}, err
+	}
+	for first, total := 0, int(parts.Total()); first < total; first += shareParts {
+		var share bytes.Buffer
+		for i := first; i < min(first+shareParts, total); i++ {
+			err = errors.Join(err, writeMessage(&share, &consensus.BlockPartMessage{Height: p.Height, Round: p.Round, Part: parts.GetPart(i)}))
+		}
+		err = errors.Join(err, writeMessage(&share, &consensus.ProposalMessage{Proposal: p}))
+		bodies = append(bodies, share.Bytes())
+	}
+	return bodies, err
+}
+
+// decodeBody returns a proposal, and those of its parts that a body has.
+func decodeBody(at turn, body []byte) (*types.Proposal, *types.PartSet, error) {
+	var some []*types.Part
+	for rest := bytes.NewBuffer(body); len(some) <= shareParts; {
+		switch m, _ := readMessage(rest); m := m.(type) { // which is nil after an error
+		case *consensus.BlockPartMessage:
+			some = append(some, m.Part)
+		case *consensus.ProposalMessage:
+			if len(some) == 0 {
+				return decodeProposal(at, body)
+			}
+			return joinShare(at, m.Proposal, some)
+		default:
+			return nil, nil, errMalformed
+		}
+	}
+	return nil, nil, errMalformed
+}
+
+func joinShare(at turn, p *types.Proposal, some []*types.Part) (*types.Proposal, *types.PartSet, error) {
+	if at != (turn{p.Height, p.Round}) || p.BlockID.PartSetHeader.Total > types.MaxBlockPartsCount {
+		return nil, nil, errMalformed
+	}
+	parts := types.NewPartSetFromHeader(p.BlockID.PartSetHeader)
+	for _, part := range some {
+		if added, _ := parts.AddPart(part); !added { // which checks its proof
+			return nil, nil, errMalformed
+		}
+	}
+	return p, parts, nil
+}
+
 const (
 	// pieceHeader is the index of a piece, the number of pieces, and the CRC-32 of the whole vote.
 	pieceHeader = 1 + 1 + 4

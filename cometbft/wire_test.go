@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	typespb "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -128,6 +129,21 @@ func FuzzProposal(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		p, parts, err := decodeProposal(turn{7, 1}, body)
 		if err == nil && (p.ValidateBasic() != nil || p.Height != 7 || !parts.IsComplete() || !parts.HasHeader(p.BlockID.PartSetHeader)) {
+			t.Errorf("took %v", p)
+		}
+	})
+}
+
+func FuzzShare(f *testing.F) {
+	var share bytes.Buffer
+	p, parts := someProposal(turn{7, 1}, 100)
+	nodetest.Must(f, writeMessage(&share, &consensus.BlockPartMessage{Height: 7, Round: 1, Part: parts.GetPart(0)}))
+	nodetest.Must(f, writeMessage(&share, &consensus.ProposalMessage{Proposal: p}))
+	f.Add(share.Bytes())
+	f.Add(share.Bytes()[:share.Len()-1])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		p, parts, err := decodeBody(turn{7, 1}, body)
+		if err == nil && (p.ValidateBasic() != nil || p.Height != 7 || parts.Count() == 0 || !parts.HasHeader(p.BlockID.PartSetHeader)) {
 			t.Errorf("took %v", p)
 		}
 	})

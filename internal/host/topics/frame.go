@@ -42,9 +42,10 @@ const (
 	kindPassing
 	kindFailing
 	kindReceipt
+	kindRepost
 )
 
-// frame is one item on a link. Which of the last four fields it uses depends on its kind.
+// frame is one item on a link. Which of the last five fields it uses depends on its kind.
 type frame struct {
 	kind   kind
 	rank   rank
@@ -52,10 +53,14 @@ type frame struct {
 	wanted []bool // for each of the oldest offers that had no answer
 	body   []byte // empty if the message is gone
 	count  uint64 // of the bodies that the sender has read on the link
+	hops   uint8  // that a repost has left
 }
 
 func (f frame) appendTo(b []byte) []byte {
 	payload := f.body
+	if f.kind == kindRepost {
+		payload = []byte{f.hops}
+	}
 	for _, t := range f.tags {
 		payload = binary.BigEndian.AppendUint64(payload, uint64(t))
 	}
@@ -94,6 +99,12 @@ func readFrame(r *bufio.Reader) (frame, error) {
 	switch f.kind {
 	case kindOffer, kindAsk:
 		f.tags, err = parseTags(payload)
+	case kindRepost:
+		if size == 0 {
+			return f, errProtocol
+		}
+		f.hops = payload[0]
+		f.tags, err = parseTags(payload[1:])
 	case kindAnswer:
 		f.wanted, err = parseAnswers(payload)
 	case kindBody:

@@ -173,6 +173,10 @@ func (t *Topic) settle(c *candidate, verdict judge.Verdict, now time.Time) {
 		t.accept(c.entry, now)
 	case verdict == judge.Reject:
 		t.store.remember(c.entry, false, now)
+		if !c.from.refused {
+			c.from.refused = true
+			signal(c.from.wake)
+		}
 		t.discard(c, "drop_topic_rejected")
 	default:
 		c.rest = min(max(2*c.rest, tickEvery), longestRest)

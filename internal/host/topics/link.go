@@ -120,6 +120,11 @@ func (t *Topic) handle(l *link, f frame, m Message) error {
 	case kindPassing, kindFailing:
 		t.onReport(l, f.kind)
 		return nil
+	case kindRepost:
+		if l.told {
+			t.onRepost(l, f)
+		}
+		return nil
 	case kindReceipt:
 		return t.onReceipt(l, f.count)
 	default:
@@ -250,7 +255,7 @@ func (t *Topic) appendOffers(b []byte, l *link, r rank) []byte {
 	for lane, shelf := &l.lanes[r], &t.store.fresh[r]; lane.next < shelf.end() && lane.offered.bytes < maxWindow; lane.next++ {
 		if e := shelf.at(lane.next); !e.holders.has(l) {
 			lane.offered.push(e.tag)
-			tags = append(tags, e.tag)
+			b, tags = appendRepost(b, e), append(tags, e.tag)
 		}
 	}
 	if len(tags) == 0 {

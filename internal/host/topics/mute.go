@@ -38,9 +38,10 @@ func (t *Topic) report(failing bool, now time.Time) {
 	}
 }
 
-// reportDue is true once a report has found no write for longestTurn. A new neighbour is told of a failure at once, so that it moves on.
+// reportDue is true once a report has found no write for longestTurn. A new neighbour is told at once of a failure, or that
+// its message was rejected, so that it moves on.
 func (t *Topic) reportDue(l *link) bool {
-	return lasted(l.reports.untold, longestTurn) || t.judging.failing && !l.reports.made
+	return lasted(l.reports.untold, longestTurn) || (t.judging.failing || l.refused) && !l.reports.made
 }
 
 // appendReport piggybacks a report on a write. One that is due goes alone.
@@ -48,8 +49,9 @@ func (t *Topic) appendReport(b []byte, l *link) []byte {
 	if !t.reportDue(l) && (l.reports.untold.IsZero() || len(b) == 0) {
 		return b
 	}
+	passing := !t.judging.failing && !l.reports.untold.IsZero()
 	l.reports.untold, l.reports.made = time.Time{}, true
-	if t.judging.failing {
+	if !passing {
 		return frame{kind: kindFailing}.appendTo(b)
 	}
 	return frame{kind: kindPassing}.appendTo(b)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
+	"github.com/larkcast/larkcast/internal/env"
 )
 
 const (
@@ -22,12 +23,13 @@ const (
 
 // account is the part of a link that its messages need until they are judged, which may be after it has ended.
 type account struct {
-	origin overlay.Origin
-	wake   chan struct{} // holds a token when the link may have something to write
-	window int
-	used   [ranks]int // of the window
-	full   bool       // an offer waits for room in it
-	useful time.Time  // when it began, or last brought a message that was accepted
+	origin  overlay.Origin
+	wake    chan struct{} // holds a token when the link may have something to write
+	window  int
+	refused bool       // it has offered a message that the judge rejects
+	used    [ranks]int // of the window
+	full    bool       // an offer waits for room in it
+	useful  time.Time  // when it began, or last brought a message that was accepted
 }
 
 // inUse returns how much of the window the ranks up to one take.
@@ -59,11 +61,13 @@ type pull struct {
 	at             time.Time // when it was last asked for
 	rank           rank
 	waitsFor       uint8 // so many links
+	hops           uint8 // as an entry's
 }
 
 type pulls struct {
-	open  map[tag]*pull
-	usual [ranks]time.Duration // a moving mean of what accepted messages took to come
+	open    map[tag]*pull
+	usual   [ranks]time.Duration // a moving mean of what accepted messages took to come
+	reposts env.Bucket
 }
 
 // appendRequests adds what a node asks of a neighbour in one rank. It answers offers for as long as the window has room.
@@ -86,8 +90,10 @@ func (t *Topic) appendRequests(b []byte, l *link, r rank) []byte {
 			t.await(name, p, l, now)
 			l.expectReply()
 		}
-		if t.store.seen[lane.offers.pop()] {
+		if accepted, seen := t.store.seen[lane.offers.pop()]; accepted {
 			begin(&l.reports.untold, now)
+		} else if seen {
+			l.refused = true
 		}
 		wanted = append(wanted, lacks)
 	}
@@ -221,7 +227,12 @@ func (t *Topic) onBody(l *link, r rank, m Message) error {
 		return nil
 	}
 	delete(t.pulls.open, name)
-	e := &entry{Message: m, tag: name, rank: max(r, lane.loudness.add(now, m.cost()/relayedPosters)), holders: p.holders, since: now}
+	e := &entry{Message: m, tag: name, rank: max(r, lane.loudness.add(now, m.cost()/relayedPosters)), holders: p.holders, since: now, hops: p.hops}
+	if t.store.seen[name] { // a repost
+		l.refund(r, name)
+		t.accept(e, now)
+		return nil
+	}
 	t.submit(&candidate{entry: e, from: l.account, lane: r, took: now.Sub(p.at)}, now)
 	return nil
 }

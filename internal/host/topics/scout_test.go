@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 )
@@ -124,4 +126,31 @@ func TestTheScoutsOfAllTopicsLeaveHandshakesForRequests(t *testing.T) {
 			w.Errorf("a quiet minute had %d dials", dials.Load())
 		}
 	})
+}
+
+func TestASubscriberLooksPastDozensThatWithholdAll(t *testing.T) {
+	for title, withhold := range withholders {
+		t.Run(title, func(t *testing.T) {
+			if title == "lie" {
+				knownbug.Expect(t, "counts 0 of topic_accepted")
+			}
+			inWorld(t, func(w *world) {
+				var found []ident.Key
+				for range 40 {
+					bad := w.add()
+					withhold(bad)
+					found = append(found, bad.key)
+				}
+				// Each search names the bad ones first.
+				poster, victim := w.add(), w.add()
+				poster.config.Providers = func(context.Context, string) ([]ident.Key, error) {
+					return append(slices.Clone(found), victim.key), nil
+				}
+				victim.subscribe(nil)
+				poster.post([]byte("withheld"))
+				time.Sleep(unsentFor)
+				victim.wantCount("topic_accepted", 1)
+			})
+		})
+	}
 }

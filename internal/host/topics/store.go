@@ -15,6 +15,7 @@ type entry struct {
 	Message
 	tag      tag
 	rank     rank
+	hops     uint8 // that it has left, if it is a repost
 	accepted bool
 	fresh    bool // it is being offered
 	holders  linkSet

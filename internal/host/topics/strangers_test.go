@@ -163,6 +163,7 @@ func brokenRules() map[string][]byte {
 		"too many asks":        frame{kind: kindAsk, tags: make([]tag, maxOwed+1)}.appendTo(nil),
 		"a receipt too many":   frame{kind: kindReceipt, count: 1}.appendTo(nil),
 		"an empty receipt":     {byte(kindReceipt) * ranks, 0},
+		"an empty repost":      {byte(kindRepost) * ranks, 0},
 		"too large a tag":      frame{kind: kindOffer, tags: []tag{10}}.appendTo(nil),
 		"too large a frame":    {0xff, 0x81, 0x80, 0x08},
 		"a part of a tag":      {byte(kindOffer) * ranks, 1, 0},

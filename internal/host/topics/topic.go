@@ -140,7 +140,11 @@ func (t *Topic) post(m Message) bool {
 	p.unsent[name] = now
 	p.bytes += name.cost()
 	t.Count("topic_posted", 1)
-	t.accept(&entry{Message: m, tag: name, rank: p.loudness.add(now, m.cost())}, now)
+	e := &entry{Message: m, tag: name, rank: p.loudness.add(now, m.cost())}
+	if t.store.seen[name] || !t.subscribed { // which does not know what has spread
+		e.hops = repostHops
+	}
+	t.accept(e, now)
 	return true
 }
 

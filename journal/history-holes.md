@@ -18,7 +18,7 @@ asserted the loss, with a late low block of age 0.
 | Let it hold the floor, without limit. | A producer could sign a rival of its oldest block every hour, and no disk would ever be freed. |
 | Let it hold the floor until the blocks above have been here for twice the retention. | Chosen. No wire change, and a hostile producer can at most double its share of the disk. |
 
-Only the third was built. A second reuse, while the first holds the floor, can still be cut short at three hours.
+Only the third was built. A second reuse, while the first holds the floor, could still be cut short at three hours. Young blocks have since been kept below the floor: `TestNumbersThatAreReusedInTurnEachGetTheirRetention`.
 
 ## Behind, or were the others away?
 

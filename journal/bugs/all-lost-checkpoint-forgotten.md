@@ -30,7 +30,7 @@ Another held streams until a header came. It passed both, but was dropped. One i
 
 The first fix withdrew the tentative position at the producer's first header, but the new base is written later than the block. On real processes, a stream that opened right after the publish had neither, and got the gap.
 The position now stays while the store holds the block that follows it and no base has moved. `TestAStreamThatOpensJustAfterTheFirstBlockSinceEveryDiskWasLostGetsNoGap` fails without that.
-Keeping it for any higher header was not chosen: `start` would then name a checkpoint of another fork. So by the code a short window remains if a later block overtakes the first. That was not reproduced.
+A short window remained if a later block overtook the first, which a tester (a model) listed from this page. The position now also stays while all held blocks lie above the one that will decide. Until that comes, `start` can name a checkpoint of another fork, which claims no block. `TestACheckpointIsExpectedUntilTheNextBlockDecides` shows it in the store.
 
 ## Cost
 

@@ -14,9 +14,11 @@ Digests, heads and lists compared fixed 32-bit sums of what the key chooses. Two
 
 Each sum is a 128-bit hash, and the wire has 32 bits of it that depend on the question's nonce. Both ends must have feature bit 0. With any other peer the old sums are used.
 
+Positions had the same fault: a side branch's 32-bit ref could name two bodies, and both counted as taken. Such a version now counts only if the position also has its checksum, which it adds when the version is taken. So the first of a pair comes once more, marked.
+
 ## Test
 
-`TestVersionsThatTheirKeyGaveOneFingerprintSpreadAfterAPartition`, no longer an expected failure, and `TestSiblingsWhoseFingerprintsCancelOutSpreadFromBelowTheTop`. `TestAPeerThatKnowsNoSaltsGetsAForkAndThenAgrees` covers the old sums.
+`TestVersionsThatTheirKeyGaveOneFingerprintSpreadAfterAPartition`, no longer an expected failure, and `TestSiblingsWhoseFingerprintsCancelOutSpreadFromBelowTheTop`. `TestAPeerThatKnowsNoSaltsGetsAForkAndThenAgrees` covers the old sums, and `TestAReaderGetsASiblingThatLooksLikeOneThatItHasHad` the positions.
 
 ## Cost
 
@@ -26,4 +28,4 @@ No message grows. Each refresh of a log takes one more SHA-256 of 72 bytes, and 
 
 Widening the fields would cost every poll 192 bytes more. Salting alone, from the 32 bits, would keep their collisions. Neither was built.
 
-Left: positions and the records of expired forks still name versions by 32 bits, and a ref has 64, which costs 2^32 hashes. Each needs a new format. Several listed keys together can still aim at the XOR of their states.
+Left: a position can still be taken to name the second of a pair on a node that lacks the first, and the records of expired forks have 32 bits. A ref has 64, which costs 2^32 hashes, and so have a position's ref and checksum together. Each needs a new format. Several listed keys together can still aim at the XOR of their states.

@@ -31,3 +31,5 @@ The number still repeats: a node that no header reaches gets the same messages a
 ## Attempts to break that
 
 A reviewer (a model) found no way. Recorders can be cut off with the replicas. Refusing to sign from an empty disk would stop every new producer, and a restored disk would still pass.
+
+`TestALostDiskInAPartitionSignsNoNumberAgain` shows the bug, and is expected to fail.

@@ -71,6 +71,7 @@ func (w *world) build() {
 		n := w.nodes[i]
 		system("", n.binary(), "create-guard", n.dir+".guards", w.keys[0])
 		n.flags = append(n.flags, "--signer", "unix:"+socket, "--signer-keys", w.keys[0], "--guards", n.dir+".guards")
+		n.newFlags = append(n.newFlags, "--sign-hints")
 	}
 	for _, i := range sentries {
 		w.nodes[i].flags = append(w.nodes[i].flags, "--private-peers", w.nodes[validator].key)

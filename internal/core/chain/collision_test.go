@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 // shareFingerprint tries labels until the refs of two headers end in the same 32 bits, and signs them again.
@@ -74,4 +76,65 @@ func TestAPeerThatKnowsNoSaltsGetsAForkAndThenAgrees(t *testing.T) {
 		return m
 	}
 	w.run(10 * time.Second)
+}
+
+// lookalikes returns two bodies for a block after a body, whose lineages begin with the same 32 bits.
+func lookalikes(key ident.Key, prev ident.Hash) (one, other []byte) {
+	seen := map[block.Ref][]byte{}
+	for i := uint32(0); one == nil; i++ {
+		other = binary.BigEndian.AppendUint32(nil, i)
+		short := block.Child(key, prev, 0, crypto.Sum(other)).Lineage() >> 32
+		one, seen[short] = seen[short], other
+	}
+	return one, other
+}
+
+func TestAReaderGetsASiblingThatLooksLikeOneThatItHasHad(t *testing.T) {
+	t.Parallel()
+	for _, count := range []int{1, 3, 4, 5, 9, 20} {
+		w := relayWorld(t)
+		n := w.nodes[1]
+		trunk := n.branch(nil, count+2)
+		var late []func() *block.Header
+		for _, parent := range trunk[:count] {
+			push := func(body []byte) *block.Header {
+				h := w.sign(0, parent.Seq+1, parent.Hash, body)
+				n.push(h, body)
+				w.spread(h)
+				return h
+			}
+			one, other := lookalikes(parent.Producer, parent.Hash)
+			push(one)
+			late = append(late, func() *block.Header { return push(other) })
+		}
+		open := stream.Follow(n.Store, nil)
+		events(open)
+		cursor := open.Cursor()
+		var siblings []*block.Header
+		for _, push := range late {
+			siblings = append(siblings, push())
+		}
+		w.handsOver(open, siblings...)
+		w.handsOver(stream.Follow(n.Store, cursor), siblings...)
+		n.acceptedAfter(&cursor)
+		if again := n.acceptedAfter(&cursor); len(again) > 0 {
+			t.Errorf("of %d pairs a reader gets %v again and again", count, again)
+		}
+	}
+}
+
+func TestAReaderGetsALookalikeOnANodeThatLacksTheVersionThatItHasHad(t *testing.T) {
+	knownbug.Expect(t, "the stream hands the blocks over")
+	w := relayWorld(t)
+	trunk := w.nodes[1].branch(nil, 3)
+	w.spread(trunk...)
+	w.isolate(1)
+	one, other := lookalikes(trunk[0].Producer, trunk[0].Hash)
+	missed := w.sign(0, 2, trunk[0].Hash, other)
+	w.nodes[1].push(w.sign(0, 2, trunk[0].Hash, one), one)
+	w.nodes[2].push(missed, other)
+	w.run(time.Second)
+	reader := stream.Follow(w.nodes[1].Store, nil)
+	events(reader)
+	w.handsOver(stream.Follow(w.nodes[2].Store, reader.Cursor()), missed)
 }

@@ -131,3 +131,28 @@ func TestManyReplacementsNeitherStopAKeyNorExcuseAPredecessor(t *testing.T) {
 		t.Errorf("a further block took %d rounds of receipts", len(salts))
 	}
 }
+
+func TestANumberThatOnlyOneAnswerHasNamedIsNotSignedAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	n, holder := w.nodes[0], w.nodes[1]
+	w.isolate(0, 1)
+	first := n.answer(w.body(100), 0).Header
+	w.until(time.Second, "one peer has the block", func() bool { return holder.holds(first) })
+	n.kill()
+	w.run(time.Second)
+	w.parted = func(a, b int) bool { return min(a, b) == holder.index }
+	answered := false
+	holder.alter = func(m wire.Message) wire.Message {
+		if answered || m.Type() != wire.TypeHeads {
+			return nil
+		}
+		answered = true
+		return m
+	}
+	n.restart(memfs.New())
+	w.ready(n)
+	if p := n.submit(chain.Request{Body: w.body(100)}); !answered || p.Err == nil && p.Header.Seq == first.Seq {
+		t.Errorf("the holder has answered: %v, and the publish got %+v", answered, p)
+	}
+}

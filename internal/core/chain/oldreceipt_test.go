@@ -11,10 +11,18 @@ import (
 // A receipt of 92772d5 has its base above the last forked number, though its sender retains that number.
 func TestAnOldSentrysReceiptAboveAForkStrandsNothing(t *testing.T) {
 	t.Parallel()
+	for _, age := range []time.Duration{0, window + grace/3} {
+		receiptAboveAFork(t, age)
+	}
+}
+
+// receiptAboveAFork replaces a block of some age, and has an old sentry confirm the next.
+func receiptAboveAFork(t *testing.T, age time.Duration) {
 	w := sharedSentryWorld(t, 1, 0)
 	n, sentry := w.nodes[0], w.nodes[1]
 	n.publish(100)
 	forked := n.publish(100).Seq
+	w.run(age)
 	w.confirm(n.submit(chain.Request{Seq: forked, Body: w.body(100), Replace: true}))
 	sentry.alter = func(m wire.Message) wire.Message {
 		if receipt, ok := m.(*wire.Receipt); ok && receipt.Replica == sentry.key {

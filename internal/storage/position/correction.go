@@ -41,7 +41,14 @@ func (t *tree) tookCorrected(v *view, b *verdict) bool {
 
 // nameHeader follows a branch's taking of a block, whose number has some versions. A correction gets an end of its own.
 // An accepted replacement becomes one if its rejected twin is fetched later, so the mark remembers it while there is room.
+// It does the same for a block whose ref names another body too.
 func (t *tree) nameHeader(b Block, on *branch, versions []Block) {
+	alike := func(other Block) bool {
+		return other.Hash != b.Hash && (short(b.Lineage).names(other) || short(other.Lineage).names(b))
+	}
+	if slices.ContainsFunc(versions, alike) {
+		t.had = putFirst(t.had, Position{b.Producer, b.Seq, b.Hash}.checksum(), maxHad)
+	}
 	if slices.ContainsFunc(versions, func(other Block) bool { return corrects(b, other) }) {
 		t.branches = append(t.branches, on.upTo(b.Seq, b.Ref()))
 	} else if b.Replaces && !b.Rejected && len(versions) == 1 {

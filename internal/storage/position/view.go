@@ -19,6 +19,8 @@ type verdict struct {
 	corrects bool    // it is a correction
 	// proven says that the blocks of the fold before it are taken too.
 	proven bool
+	// guessed says that the ref which names it names another body too. Its key can arrange that, so only the checksums in had tell.
+	guessed bool
 	// unproven says that a branch passes this number, and the node lacks the headers to tell through which version.
 	unproven bool
 	parted   bool // and that branch is known to differ from the node's blocks nearby
@@ -76,7 +78,7 @@ func (t *tree) judge(history History, first, last uint64, near ...uint64) *view 
 		b := &v.blocks[i]
 		b.hidden = b.unproven && !b.taken && !b.parted && !v.contested(b.Seq) && !t.sought(v, b)
 		b.doubtful = b.hidden && !b.Archived && (b.Seq > t.began || b.beyond && !t.open())
-		if b.corrects && b.taken && !t.tookCorrected(v, b) {
+		if b.corrects && b.taken && !t.tookCorrected(v, b) || b.guessed && !slices.Contains(t.had, Position{b.Producer, b.Seq, b.Hash}.checksum()) {
 			b.taken, b.unproven = false, true
 		}
 		if b.Seq <= t.began && (b.owed() || b.doubtful) && history.Outdated(b.Block, t.began) {
@@ -287,6 +289,8 @@ func (v *view) prove(b *branch, at name) *block.Header {
 			version.assumed = true
 		}
 		if matches {
+			alike := func(other verdict) bool { return other.Hash != version.Hash && at.matches(&other) }
+			version.guessed = version.guessed || slices.ContainsFunc(versions, alike)
 			found = cmp.Or(found, version)
 			ambiguous = ambiguous || version.Lineage != found.Lineage
 		}

@@ -38,7 +38,7 @@ func (b peerBases) reachedBy(count int, respondents heads.Respondents) uint64 {
 }
 
 // mayHaveExpired is false for a number that the node holds only in versions inside the window. A receipt's base just
-// above such a number says nothing about retention: nodes of 92772d5 also put it above the last fork.
+// above such a number, or a forked one, says nothing about retention: nodes of 92772d5 also put it above the last fork.
 func (ks *Keys) mayHaveExpired(p *publisher, seq uint64) bool {
 	versions := ks.node.Store.Versions(p.Key, seq)
 	return len(versions) == 0 || slices.ContainsFunc(versions, ks.logs.PastWindow)

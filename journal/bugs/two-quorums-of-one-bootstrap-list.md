@@ -22,7 +22,7 @@ Either kind must also have most of the list's entries, as they are before any ar
 
 Dropping the quorum by families would bring the earlier bug back. Asking it for half of the nodes would do so for three of five nodes that are each listed twice.
 
-One name still stands for as many nodes as it has addresses of one family. If its IPv4 and IPv6 addresses are different machines, that is too few, and a node that reaches only one family cannot tell.
+One name still stands for as many nodes as it has addresses of one family. If its IPv4 and IPv6 addresses are different machines, that is too few, and a node that reaches only one family cannot tell. `TestTwoMachinesBehindOneDualStackNameAreNotBothAQuorum` shows that, and is expected to fail.
 
 ## Cost
 

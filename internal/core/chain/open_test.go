@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -51,4 +52,19 @@ func TestAnOnlyHoldersFalseAgeMakesNoJoinerSkipALiveBlock(t *testing.T) {
 	joiner.restart(memfs.New())
 	w.ready(joiner)
 	w.spread(h)
+}
+
+func TestTwoMachinesBehindOneDualStackNameAreNotBothAQuorum(t *testing.T) {
+	knownbug.Expect(t, "both sides are ready")
+	w := idleWorld(t, 4, 1)
+	a, b := w.nodes[0], w.nodes[2]
+	b.second = netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(b.index))
+	w.isolate(0, 1)
+	for _, n := range w.nodes {
+		n.bootstrap = []chain.BootstrapName{{Others: []netip.AddrPort{a.address(), b.second}}}
+		n.start()
+	}
+	if w.run(time.Minute); a.Ready() && b.Ready() {
+		t.Error("both sides are ready")
+	}
 }

@@ -201,24 +201,6 @@ func refuseTCP(p2p.IPeerSet, p2p.Peer) error {
 	return errors.New("this node takes peers only over Larkcast")
 }
 
-// database can be closed twice. CometBFT closes some of its databases when it stops, and none if it cannot be built.
-type database struct {
-	dbm.DB
-	closeOnce func() error
-}
-
-func (d database) Close() error { return d.closeOnce() }
-
-func (n *Node) openDatabase(c *config.DBContext) (dbm.DB, error) {
-	db, err := config.DefaultDBProvider(c)
-	if err != nil {
-		return nil, err
-	}
-	db = database{db, sync.OnceValue(db.Close)}
-	n.databases = append(n.databases, db)
-	return db, nil
-}
-
 func (n *Node) run(env *rpccore.Environment, in *inbox, limits *config.P2PConfig) error {
 	if err := n.advance(); err != nil {
 		return err

@@ -9,6 +9,6 @@
 - **Cause:** `internal/storage/store/open.go` `loadEntry` lists blocks below a pruned floor again, until the first pruning at 30 s. The checkpoint names only branches that were held when it was made, and is not vague below the base, so `position/view.go` finds the sibling "beside a walk" and certainly new.
 - **Also found** by a second tester (a model), as a marked repeat to a reader with unbroken positions, when later segments were gone.
 - **Fix:** the journal records when pruning moved a base. A start leaves out the blocks below it that were saved and had expired by then. [Checkpoints are vague](checkpoint-repeats-sibling-unmarked.md) too.
-  Pruning again at the start was not built: above the hole, consumers would count as owed those blocks.
 - **Test:** `TestARestartBringsNoPrunedBlockBack`.
 - **Cost:** one field in the heads, which earlier releases ignore. The first start after an upgrade lacks it.
+- **Tried in vain:** dropping the relisted blocks at Open unless a consumer keeps them. The second tester's case still failed, and in four random trees a consumer kept its blocks.

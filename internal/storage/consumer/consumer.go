@@ -183,6 +183,16 @@ func (all Set) KeptSince(producer ident.Key, began uint64, now time.Duration) ti
 	return now
 }
 
+// LeftBy reports whether a consumer has taken blocks of a producer, and none beyond a position.
+func (all Set) LeftBy(p position.Position) bool {
+	for _, c := range all {
+		if seq := c.Seq(p.Producer); 0 < seq && seq <= p.Seq && c.marks[p.Producer].Began() < seq {
+			return true
+		}
+	}
+	return false
+}
+
 // With returns a set that also has a new consumer at some marks.
 func (all Set) With(name string, after []position.Mark, node Node) (Set, error) {
 	switch {

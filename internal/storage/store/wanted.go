@@ -78,7 +78,7 @@ func (h *history) unasked() uint64 {
 	return last
 }
 
-// SetEvictedElsewhere notes that most peers have closed a history at a number, and lack its last blocks.
+// SetEvictedElsewhere notes that the peers which know of a history's blocks up to a number no longer have them.
 func (q *Leases) SetEvictedElsewhere(producer ident.Key, last uint64) {
 	q.update(func() {
 		h := q.index.edit(producer)
@@ -233,6 +233,35 @@ func (q *Leases) Spared(producer ident.Key, seq uint64) bool {
 	return seq <= h.beforeBase.Seq && !h.pruned
 }
 
+// WantSiblings says that a reader stands at a Spared number. It may have left before a sibling of a lower one came.
+func (q *Leases) WantSiblings(producer ident.Key) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.index.wantSiblings(q.index.edit(producer))
+}
+
+func (x *index) wantSiblings(h *history) {
+	if !h.siblingsWanted && !h.pruned {
+		h.siblingsWanted, x.newlyWanted = true, true
+	}
+}
+
+// SiblingsWanted reports whether there has been such a reader or consumer, and the node has yet to prune.
+func (q *Leases) SiblingsWanted(producer ident.Key) bool {
+	q.mu.RLock()
+	defer q.mu.RUnlock()
+	h := q.index.of(producer)
+	return h.siblingsWanted && !h.pruned
+}
+
+// TakeSiblingsWanted reports whether that has begun for some producer since the last call. The caller then asks peers for their forks.
+func (q *Leases) TakeSiblingsWanted() (some bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	some, q.index.newlyWanted = q.index.newlyWanted, false
+	return some
+}
+
 // Hole is a range of blocks that the store lacks. A follower waits for the first.
 type Hole struct {
 	Producer ident.Key
@@ -271,6 +300,9 @@ func (p *space) leaseForConsumers(h *history) {
 	if owed && h.keeper == 0 {
 		p.index.lastAsker++
 		h.keeper = p.index.lastAsker
+	}
+	if !h.siblingsWanted && !h.pruned && p.consumers.Set.LeftBy(h.beforeBase) {
+		p.index.wantSiblings(h)
 	}
 	p.index.setLease(h, lease{asker: h.keeper, seq: hole}, owed)
 }

@@ -135,6 +135,9 @@ func (f *Follower) expiredConflict() (Event, bool) {
 // seekVersions has the blocks fetched that a lane has passed and lacks: its missed ends, and the parents of its branches.
 // Their lack is no gap. Where the node began above a branch's lowest block, that is fetched first, to name the parent.
 func (f *Follower) seekVersions(l *lane) {
+	if l.Began() < l.Seq && f.store.Leases.Spared(l.Producer, l.Seq) {
+		f.store.Leases.WantSiblings(l.Producer)
+	}
 	parents, unheld := l.Orphans()
 	parents = slices.DeleteFunc(parents, func(p store.Position) bool { return !f.store.Leases.FetchedOnRequest(p.Producer, p.Seq) })
 	var children []store.Position

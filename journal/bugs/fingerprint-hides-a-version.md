@@ -22,7 +22,7 @@ Positions had the same fault: a side branch's 32-bit ref could name two bodies, 
 
 ## Cost
 
-No message grows. Each refresh of a log takes one more SHA-256 of 72 bytes, and a log about 100 bytes more.
+No message grows. Each refresh of a log takes one more SHA-256 of 72 bytes, and a log about 100 bytes more. `larkspur` with 200 nodes, one run before and after: p95 0.408 and 0.407 s, upload 1.27 in both, and 36.5 and 35.9 s of CPU.
 
 ## Other options, and what is left
 

@@ -65,6 +65,9 @@ func TestReceiptsThroughOnePeerCountIfTheOperatorNamedIt(t *testing.T) {
 	}
 	w.ready(w.nodes...)
 	w.nodes[0].publish(100)
+	w.seed.restartWithNewKey() // which makes no second reachable node
+	w.run(2 * time.Second)
+	w.nodes[0].publish(100)
 	_, validator, _ := guardedWorld(t, 5)
 	validator.publish(100)
 }
@@ -187,16 +190,7 @@ func TestTwoSentriesThatAreCutOffAreTwoReplicas(t *testing.T) {
 	if w.run(3 * time.Second); p.Confirmed || !second.holds(p.Header) {
 		t.Fatalf("with two copies of three the block is confirmed: %v", p.Confirmed)
 	}
-	second.kill()
-	second.private = keyOf(9)
-	second.key = ident.KeyOf(second.private)
-	for _, n := range w.nodes {
-		if old := n.peers[second.index]; old != nil {
-			old.Gone = true
-			delete(n.peers, second.index)
-		}
-	}
-	second.restart(memfs.New())
+	second.restartWithNewKey()
 	if w.run(20 * time.Second); p.Confirmed || !second.holds(p.Header) {
 		t.Fatalf("after a new key the block is confirmed: %v", p.Confirmed)
 	}
@@ -211,4 +205,17 @@ func fetchNothing(m wire.Message) wire.Message {
 		return nil
 	}
 	return m
+}
+
+func (n *node) restartWithNewKey() {
+	n.kill()
+	n.private = keyOf(9)
+	n.key = ident.KeyOf(n.private)
+	for _, other := range n.world.nodes {
+		if old := other.peers[n.index]; old != nil {
+			old.Gone = true
+			delete(other.peers, n.index)
+		}
+	}
+	n.restart(memfs.New())
 }

@@ -98,10 +98,11 @@ func (mem *Memory) Recall() {
 // takeMemory takes a list as the store keeps it, in which the node itself has no address.
 func (mem *Memory) takeMemory(peers []store.Peer) {
 	mem.others = slices.DeleteFunc(slices.Clone(peers), func(p store.Peer) bool { return !p.Addr.IsValid() })
-	mem.self, mem.several = len(mem.others) < len(peers), mem.several || len(mem.others) > 1
+	mem.self = len(mem.others) < len(peers)
+	mem.several = mem.several || slices.ContainsFunc(mem.others, func(p store.Peer) bool { return p.Addr != mem.others[0].Addr })
 }
 
-// KnewSeveral reports whether the memory has had more than one other node at any time in this run.
+// KnewSeveral reports whether the memory has had other nodes at more than one address at any time in this run.
 func (mem *Memory) KnewSeveral() bool { return mem.several }
 
 // Full reports whether the memory has no room for another node.

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -49,5 +52,24 @@ func TestAPeerThatOffersNoMoreOfABlockDoesNotKeepItAwaited(t *testing.T) {
 	n.want(b, history, holder)
 	if !r.Drive(time.Minute, func() bool { return len(n.failed) > 0 }) {
 		t.Error("it is awaited for ever")
+	}
+}
+
+// A producer can make a block share its Ref with a smaller block, or with a hint.
+func TestAPullBeyondAnotherBodyWithTheSameRefIsRefused(t *testing.T) {
+	r, large, small := newRig(t, 2), newSample(0, 1, 1_500_000), newSample(0, 2, 10_000)
+	holder, twin := r.nodes[0], assembly.Of(small.Header, &shred.Body{Tree: small.coded.Tree, Bytes: small.body})
+	holder.hold(large, history)
+	holder.server.Unsaved = func(block.Ref) *assembly.Assembly { return twin }
+	refused := false
+	holder.alter = func(m wire.Message) wire.Message {
+		_, refused = m.(*wire.Lack)
+		return m
+	}
+	r.Turn(func() {
+		holder.server.Pull(holder.peers[1], &wire.Pull{Block: large.Ref(), Parts: []wire.Part{{Stripe: uint16(large.Layout().Stripes() - 1), Shreds: 1}}})
+	})
+	if r.run(time.Second); !refused {
+		t.Error("no Lack was sent")
 	}
 }

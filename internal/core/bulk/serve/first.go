@@ -37,11 +37,12 @@ type firstCopies struct {
 
 // polled is what the contacts have said of a block.
 type polled struct {
-	at    env.Time
-	free  int  // bytes sent
-	moved bool // some were sent since the poll
-	whole bool
-	out   wire.Stripes // those that had spread by then, or have been sent since
+	layout block.Layout // since two blocks can share a Ref
+	at     env.Time
+	free   int  // bytes sent
+	moved  bool // some were sent since the poll
+	whole  bool
+	out    wire.Stripes // those that had spread by then, or have been sent since
 }
 
 // pollIfDue has the contacts asked about a block of which this node cannot send all that it is asked for.
@@ -50,7 +51,7 @@ func (s *Server) pollIfDue(h *block.Header, ref block.Ref, age time.Duration) {
 	due := b == nil || now-b.at >= pollGap
 	if due && age >= pollGap && s.first.polls.Take(now, 1, pollRate, 2*pollRate) {
 		s.Poll(h, 1, func(spread Spread) {
-			found := &polled{at: s.Env.Now(), whole: spread.Whole, out: spread.Stripes}
+			found := &polled{layout: h.Layout(), at: s.Env.Now(), whole: spread.Whole, out: spread.Stripes}
 			if earlier := s.first.blocks[ref]; earlier != nil {
 				// Stripes that count as spread may all lack the same shreds. Then nothing moves until they leave again.
 				if found.free = earlier.free; !earlier.moved && !earlier.whole && !found.whole {
@@ -65,7 +66,7 @@ func (s *Server) pollIfDue(h *block.Header, ref block.Ref, age time.Duration) {
 // unspread returns what is known of a block that a poll has lately found not to have spread, or nil.
 func (s *Server) unspread(h *block.Header, ref block.Ref) *polled {
 	b := s.first.blocks[ref]
-	if b == nil || b.whole || s.Env.Now()-b.at > 2*pollGap || b.free >= maxFree*max(int(h.Size), block.LeastCounted) {
+	if b == nil || b.layout != h.Layout() || b.whole || s.Env.Now()-b.at > 2*pollGap || b.free >= maxFree*max(int(h.Size), block.LeastCounted) {
 		return nil
 	}
 	return b

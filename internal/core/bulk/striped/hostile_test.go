@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/bulk/spread"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -183,5 +184,22 @@ func TestASurplusStripeThatCameAsALeafIsNotRelayedWithAnInflatedHeight(t *testin
 	r.run(100 * time.Millisecond)
 	if relayed > 0 {
 		t.Errorf("%d shreds were relayed", relayed)
+	}
+}
+
+// twinLedger has another body under the Ref of each block, as a producer can arrange with a hint.
+type twinLedger struct {
+	*rig
+	twin *block.Header
+}
+
+func (l twinLedger) Admit(*block.Header) spread.Verdict { return l.rig.Admit(l.twin) }
+
+func TestAPushIsDeclinedWhileAnotherBodyHasItsRef(t *testing.T) {
+	r, large := newRig(2, 0), newSample(0, 1_500_000, 3)
+	r.Ledger = twinLedger{r, newSample(0, 10_000, 3).Header}
+	r.hear(r.Contacts[0], large.manifest(large.Layout().Stripes()-1, wire.Leaf))
+	if len(r.flights) > 0 {
+		t.Error("a flight began")
 	}
 }

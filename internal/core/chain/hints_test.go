@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"crypto/sha256"
 	"strconv"
 	"testing"
 	"time"
@@ -88,12 +89,49 @@ func TestAProducerHoldsItsAbandonedDraftsToItsRate(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			n.env.After(2*time.Second, b.End)
+			n.env.After(time.Duration(burst+2-round)*3*time.Second, b.End)
 		})
 		w.run(3 * time.Second)
 	}
 	if sent := n.count("hints_published"); sent != uint64(burst) {
 		t.Errorf("%d hints were sent, and the burst holds %d", sent, burst)
+	}
+}
+
+func TestAKeyThatAbandonsDraftsSendsNoHintsUntilItsBlocksMakeUpForThem(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 1, 1)
+	n := w.nodes[0]
+	n.start()
+	n.pusher.Strategy = hinting{}
+	w.ready(n)
+	hintsOf := func(drafts int, seal bool) uint64 {
+		before := n.count("hints_published")
+		for range drafts {
+			body := w.body(1_200_000)
+			n.turn(func() {
+				b, err := n.Begin(chain.Opening{Producer: ident.KeyOf(keyOf(0)), Written: func() []byte { return body }})
+				if err != nil {
+					t.Fatal(err)
+				}
+				n.env.After(time.Second, func() {
+					if b.End(); seal {
+						n.Publish(chain.Request{Body: body, Built: &chain.Built{Building: b, Hash: sha256.Sum256(body)}}, func(chain.Progress) {})
+					}
+				})
+			})
+			w.run(3 * time.Second)
+		}
+		return n.count("hints_published") - before
+	}
+	for i, step := range []struct {
+		drafts int
+		seal   bool
+		hints  uint64
+	}{{5, true, 5}, {6, false, 2}, {2, true, 0}, {3, true, 3}} {
+		if sent := hintsOf(step.drafts, step.seal); sent != step.hints {
+			t.Fatalf("step %d, %+v, sent %d hints", i, step, sent)
+		}
 	}
 }
 

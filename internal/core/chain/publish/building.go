@@ -23,6 +23,9 @@ const (
 	// hintEvery is how often an open block's new bytes leave. Less leaves less for the seal, and costs
 	// upload and packets. See journal/streamed-publish.md.
 	hintEvery = 300 * time.Millisecond
+	// Hints that end in no block add to the relays' upload for the blocks that there are. So a key sends none while it has wasted
+	// over maxWasted bytes, and each of its blocks makes up for 1/wasteShare of its size. See journal/bugs/abandoned-drafts-break-upload-mean.md.
+	maxWasted, wasteShare = 2 << 20, 4
 )
 
 // Opening is what is known of a block before its body is.
@@ -41,7 +44,7 @@ type Building struct {
 	timer *env.Timer
 	cut   int // the bytes that have gone into hints
 	hints []hint
-	// refused says that the signer would not sign one. It is not asked again.
+	// refused says that no more are sent: the signer would not sign one, or the key had wasted too many when the block began.
 	refused bool
 }
 
@@ -77,7 +80,7 @@ func (ks *Keys) Begin(o Opening) (*Building, error) {
 	if len(p.building) >= maxBuilding {
 		return nil, fmt.Errorf("%w: the key has %d drafts open", ErrBusy, maxBuilding)
 	}
-	b := &Building{Opening: o, key: p}
+	b := &Building{Opening: o, key: p, refused: p.wasted() > maxWasted}
 	b.timer = ks.node.Env.After(hintEvery, func() {
 		b.timer.Reset(hintEvery)
 		ks.sendHint(b, b.Written(), slices.Index(p.building, b))
@@ -90,6 +93,25 @@ func (ks *Keys) Begin(o Opening) (*Building, error) {
 func (b *Building) End() {
 	b.timer.Stop()
 	b.key.building = slices.DeleteFunc(b.key.building, func(other *Building) bool { return other == b })
+}
+
+// wasted returns the bytes of a key's hints that no block has made up for, and that no open block or draft may yet use.
+func (p *publisher) wasted() int {
+	bytes := p.hinted
+	for _, b := range p.building {
+		bytes -= b.cut
+	}
+	for _, d := range p.drafts {
+		if d.Built != nil {
+			bytes -= d.Built.cut
+		}
+	}
+	return bytes
+}
+
+// redeemHints credits a key with the block that a finished draft has become.
+func (p *publisher) redeemHints(d *draft, seq uint64) {
+	p.hinted -= min(p.wasted(), len(d.Body)-d.unhinted(seq)+len(d.Body)/wasteShare)
 }
 
 // expectedSeq returns the new number that a block will get if so many open ones are sealed before it, or zero if it will get none.
@@ -118,7 +140,7 @@ func (ks *Keys) sendHint(b *Building, body []byte, behind int) {
 	data, h := body[b.cut:][:size:size], block.NewHint(p.Key, seq, b.Label, b.cut, size, n.Network.Beta)
 	sum := sync.OnceValue(func() ident.Hash { return n.Suite.Sum(data) })
 	b.cut, b.hints = b.cut+size, append(b.hints, hint{new(*h), n.Now(), sum, &h.Sig})
-	p.sent, p.hinting = sent, p.hinting+1
+	p.sent, p.hinting, p.hinted = sent, p.hinting+1, p.hinted+size
 	var shreds *shred.Coded
 	n.Env.Start(env.Job{
 		Work: env.Encode, Units: size,

@@ -92,6 +92,7 @@ type publisher struct {
 	drafts    []*draft         // in order of their calls, which is the order of their numbers
 	building  []*Building      // in order of their calls
 	hinting   int              // hints that are being coded or signed
+	hinted    int              // bytes of all hints, less what blocks have made up for
 	sent      limits.Allowance // by all hints, and the rest of each block
 	abandoned int              // calls of the signer that timed out and have not returned
 	outlining bool             // a call of the signer for an outline has not returned

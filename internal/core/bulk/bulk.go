@@ -123,7 +123,8 @@ func New(c Config) *Mover {
 	})
 	b.strategy = c.Strategy(spread.Parts{
 		Env: c.Env, Self: c.Self, Suite: c.Suite, Table: c.Table, NeighbourLag: c.NeighbourLag, Uplink: c.Uplink,
-		Ledger: b, Behind: b.fetcher.Behind, CatchingUp: b.fetcher.CatchingUp, Pool: c.Pool, Hints: b.hints, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
+		Ledger: b, Behind: b.fetcher.Behind, CatchingUp: b.fetcher.CatchingUp, Unfinished: b.fetcher.Unfinished,
+		Pool: c.Pool, Hints: b.hints, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
 	})
 	b.fetcher.Push = b.strategy
 	return b

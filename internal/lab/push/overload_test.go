@@ -71,7 +71,8 @@ func (l *load) watch(n *sim.Node, now time.Duration) {
 			c.saved[n.Index()] = now
 		}
 	}
-	n.After(step, func(n *sim.Node) { l.watch(n, now+step) })
+	looked := n.Env().Now() // a timer is late on a busy machine
+	n.After(step, func(n *sim.Node) { l.watch(n, now+n.Env().Now()-looked) })
 }
 
 func (l *load) run(t *testing.T) {
@@ -196,5 +197,25 @@ func TestNoMinorityOrPartitionThrottlesAProducer(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestBusyProcessorsReachTheCallerThoughTheLinksAreIdle(t *testing.T) {
+	t.Parallel()
+	l := newLoad(t, "overload", "nodes=12", "blocks.producers=3", "blocks.skew=0", "blocks.interval=80ms", "duration=12s", "drain=20s")
+	l.Options.Machines = sim.Machines{PerMachine: 12, Slowdown: 4}
+	l.Plan.Classes[0].UpMbit, l.Plan.Classes[0].DownMbit = 10_000, 10_000
+	for i := range l.Plan.Nodes {
+		l.Plan.Nodes[i].UpMbit, l.Plan.Nodes[i].DownMbit = 10_000, 10_000
+	}
+	l.run(t)
+	accepted, worst := 0, time.Duration(0)
+	for _, c := range l.calls {
+		if !errors.Is(c.err, chain.ErrWithdrawn) && !errors.Is(c.err, chain.ErrBusy) {
+			accepted, worst = accepted+1, max(worst, c.everywhere(t)-c.answered)
+		}
+	}
+	if t.Logf("%d of %d were accepted, and took up to %v", accepted, len(l.calls), worst); accepted == 0 || worst > 10*time.Second {
+		t.Fail()
 	}
 }

@@ -1,11 +1,13 @@
 package fetch_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -94,5 +96,21 @@ func TestASlowHolderSendsLittleTwiceToAskersThatServeEachOther(t *testing.T) {
 	}
 	if copies := float64(holder.sent) / float64(len(blocks)*int(blocks[0].Size)); copies > 1.4 {
 		t.Errorf("it sent %.2f copies", copies)
+	}
+}
+
+func TestThePushesOfManyProducersTakeAQuarterOfANodesMemory(t *testing.T) {
+	const size = 1 << 20
+	r, b, collected := newRig(t, 2), newSample(0, 1, size), map[block.Ref]bool{}
+	n := r.nodes[0]
+	for i := range 400 {
+		h := *b.Header
+		h.Producer[1], h.Seq = byte(i%4), uint64(1+i/4)
+		n.fetcher.Collect(n.want(sample{Header: &h}, 0))
+		collected[h.Ref()] = true
+	}
+	maps.DeleteFunc(collected, func(ref block.Ref, _ bool) bool { return n.fetcher.Parts(ref) == nil })
+	if len(collected) == 0 || len(collected)*size > 128<<20 {
+		t.Errorf("%d blocks of 1 MiB are being collected", len(collected))
 	}
 }

@@ -23,7 +23,7 @@ const (
 	openBlocks, openGrowth, mostOpen = 64, 16, 1024
 	// maxHeld bounds the bytes of all assemblies, and maxHeldEach those of one producer, beyond which a
 	// push is not collected. What a push brought of a block that goes to the old lane is kept within keptOld.
-	maxHeld, maxHeldEach, keptOld = 512 << 20, 96 << 20, 32 << 20
+	maxHeld, maxHeldEach, keptOld = 128 << 20, 96 << 20, 32 << 20
 	// A block of which 1/begunShare has come keeps its assembly when there is no room for a newer one.
 	begunShare = 8
 	// A late block that lacks at most 1/restShare is finished before younger ones, which wait that much longer.

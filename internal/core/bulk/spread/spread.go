@@ -82,6 +82,8 @@ type Parts struct {
 	Behind func() bool
 	// CatchingUp reports whether missed blocks wait for the downlink, however little of it the chain takes. It may be nil.
 	CatchingUp func() bool
+	// Unfinished returns how long blocks queue for this node's processors and disk. It may be nil.
+	Unfinished func() time.Duration
 	// Handed is called when this node takes on a larger subtree of a block than it had before.
 	Handed func(ref block.Ref, depth int)
 }

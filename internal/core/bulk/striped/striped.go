@@ -7,6 +7,7 @@
 package striped
 
 import (
+	"math"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/known"
@@ -84,7 +85,11 @@ func (s *strategy) Handle(from *peer.Peer, m wire.Message) {
 		if f := s.flights[m.Block]; f != nil {
 			seen = f.testimony()
 		}
-		seen.QueueMs = uint16(s.queue.delay.Milliseconds())
+		delay := s.queue.delay
+		if m.Block == 0 && s.Unfinished != nil { // a producer's poll. To an audit this would excuse the delegates.
+			delay = max(delay, s.Unfinished())
+		}
+		seen.QueueMs = uint16(min(delay.Milliseconds(), math.MaxUint16))
 		s.Uplink.Reply(from, seen)
 	case *wire.Decline:
 		if f := s.flights[m.Block]; f != nil {

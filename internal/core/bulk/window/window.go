@@ -87,10 +87,11 @@ func (w *Window) Saved(producer ident.Key, bytes int, age time.Duration) {
 	}
 }
 
-// Heard takes a peer's answer to a poll, or to any other audit.
+// Heard takes a peer's answer to a poll. One to another audit tells only of its link, and so cannot lower its delay.
 func (w *Window) Heard(from *peer.Peer, m *wire.Seen) {
-	if m.QueueMs > 0 || w.told.Find(from) != nil {
-		*w.told.Of(from) = report{time.Duration(m.QueueMs) * time.Millisecond, w.env.Now()}
+	delay := time.Duration(m.QueueMs) * time.Millisecond
+	if delay > w.told.Get(from).delay || m.Block == 0 && w.told.Find(from) != nil {
+		*w.told.Of(from) = report{delay, w.env.Now()}
 	}
 }
 

@@ -92,3 +92,11 @@ func TestAnIdleProducerPollsNobody(t *testing.T) {
 		t.Errorf("%d polls were sent, and the window is full: %v", r.polls, r.Full(0))
 	}
 }
+
+func TestAnAuditDoesNotHideTheQueueThatAPollFound(t *testing.T) {
+	r, p := newRig(0), new(peer.Peer)
+	r.Heard(p, &wire.Seen{QueueMs: 2000})
+	if r.Heard(p, &wire.Seen{Block: 1}); r.told.Get(p).delay != 2*time.Second {
+		t.Error("the peer's delay is", r.told.Get(p).delay)
+	}
+}

@@ -58,9 +58,9 @@ type node struct {
 	filter   func(wire.Message) wire.Message // of what it sends; nil drops
 	judge    func(*wire.Vote) judge.Verdict
 	// reaches, if set, says with which nodes it can still exchange datagrams.
-	reaches func(*node) bool
-	unready bool
-	urges   bool // it flags its votes as urgent
+	reaches            func(*node) bool
+	unready, judgeDown bool
+	urges              bool // it flags its votes as urgent
 	// remembered is given to each start.
 	remembered []ident.ID
 	unmet      int // sentries
@@ -147,7 +147,8 @@ func (n *node) start() {
 		Asker:        ask.New(e),
 		Pace:         &n.pace,
 		NeighbourLag: crowd, Remembered: n.remembered, Probe: n.ping, Ready: func() bool { return !n.unready }, DownlinkLimits: func() { n.limited++ },
-		Sentries: func() ([]ident.ID, int) { return nil, n.unmet },
+		Sentries:  func() ([]ident.ID, int) { return nil, n.unmet },
+		JudgeDown: func() bool { return n.judgeDown },
 		Missed: func(votes int, early bool) {
 			if !early {
 				n.missed += votes

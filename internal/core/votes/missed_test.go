@@ -45,3 +45,22 @@ func TestReadersAreToldOfEveryVoteThatTheirNodeGoesWithout(t *testing.T) {
 		})
 	}
 }
+
+func TestCastsAreRefusedWhileTheOnlySentrysJudgeIsDown(t *testing.T) {
+	t.Parallel()
+	verdict := judge.Accept
+	w := newWorld(t, 6, 0, judgedBy(&verdict))
+	sentry := w.nodes[1]
+	w.nodes[0].hideBehind(w.nodes[1:2])
+	w.vote(w.nodes[:1], 50, time.Second)
+	verdict, sentry.judgeDown = judge.NotYet, true
+	w.votePatiently(w.nodes[:1], 50, 2*time.Second)
+	if taken, _ := w.votePatiently(w.nodes[:1], 50, 20*time.Second); len(taken) > 0 {
+		t.Errorf("%d votes were accepted that could not spread", len(taken))
+	}
+	verdict, sentry.judgeDown = judge.Accept, false
+	w.run(3 * time.Second)
+	after := w.vote(w.nodes[:1], 50, time.Second)
+	w.run(Window)
+	w.expect(w.nodes, after, 1)
+}

@@ -11,7 +11,7 @@ import (
 )
 
 // upstream is a sentry's answering for the votes of its private peers. They can ask nobody but their sentries, and
-// so take a sentry's word that a vote has spread. While it is cut off or stopping, it gives them no answer.
+// so take a sentry's word that a vote has spread. While it is cut off or stopping, or its judge is down, it gives them no answer.
 // They then turn to another sentry, or count their votes and refuse more.
 type upstream struct {
 	env      *env.Env
@@ -20,9 +20,9 @@ type upstream struct {
 	window   *window
 	stopping bool
 	// bySlot counts the private peers' votes in each slot of the window.
-	bySlot map[uint64]int
-	ready  func() bool
-	listed func() (known []ident.ID, unmet int)
+	bySlot           map[uint64]int
+	ready, judgeDown func() bool
+	listed           func() (known []ident.ID, unmet int)
 	// met has the tags of the latest contacts that have answered, and remembered those of an earlier run's.
 	// A full met is longer than any list of sentries.
 	met, remembered []uint32
@@ -45,7 +45,7 @@ func (u *upstream) private(p *peer.Peer) bool { return slices.Contains(u.table.P
 // refuses reports whether a peer is to get no answer. Silent contacts may also be dead, and leave the sentry and
 // its private peers as the whole network. The chain judges that, and is then ready.
 func (u *upstream) refuses(p *peer.Peer) bool {
-	return (u.stopping || u.silence.lasts() && !u.ready()) && u.private(p)
+	return u.private(p) && (u.stopping || u.silence.lasts() && !u.ready() || u.judgeDown != nil && u.judgeDown())
 }
 
 // whole reports whether the node and its private peers are the whole network.

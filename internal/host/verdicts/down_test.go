@@ -11,15 +11,21 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/judge"
 )
 
+// switched returns the queue of a judge that fails until it is switched on.
+func switched(t *testing.T) (*Queue[int, int], *atomic.Bool) {
+	var works atomic.Bool
+	q := New[int](t.Context(), Config[int]{Parallel: 1, Judge: func(_ context.Context, items []int) ([]judge.Verdict, error) {
+		if !works.Load() {
+			return nil, errors.New("away")
+		}
+		return make([]judge.Verdict, len(items)), nil
+	}})
+	return q, &works
+}
+
 func TestAJudgeIsDownFromTenSecondsOfFailuresUntilItsNextAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var works atomic.Bool
-		q := New[int](t.Context(), Config[int]{Parallel: 1, Judge: func(_ context.Context, items []int) ([]judge.Verdict, error) {
-			if !works.Load() {
-				return nil, errors.New("away")
-			}
-			return make([]judge.Verdict, len(items)), nil
-		}})
+		q, works := switched(t)
 		for second := range 24 {
 			works.Store(second == 15)
 			q.Ask([]int{second}, func(int) int { return second }, Timeout)
@@ -27,6 +33,23 @@ func TestAJudgeIsDownFromTenSecondsOfFailuresUntilItsNextAnswer(t *testing.T) {
 				t.Errorf("at %d s, down is %v", second, !want)
 			}
 			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestAJudgeThatIsDownIsWatchedThoughNothingMoreIsAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, works := switched(t)
+		for second := range 11 {
+			q.Ask([]int{second}, func(int) int { return second }, Timeout)
+			time.Sleep(time.Second)
+		}
+		if time.Sleep(time.Minute); !q.Down() {
+			t.Error("it is not down after a minute")
+		}
+		works.Store(true)
+		if time.Sleep(time.Second); q.Down() {
+			t.Error("it is down a second after its return")
 		}
 	})
 }

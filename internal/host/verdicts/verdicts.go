@@ -57,6 +57,9 @@ type Queue[K comparable, T any] struct {
 	changed chan struct{}
 	swept   time.Time
 	faults  Faults
+	// sample is an item that the judge has answered, or else the first. probing says that probe runs.
+	sample  *T
+	probing bool
 	batches Batches
 }
 
@@ -239,6 +242,32 @@ func (q *Queue[K, T]) settle(batch []request[T], verdicts []judge.Verdict, err e
 	} else {
 		q.faults.answered()
 	}
+	if err == nil || q.sample == nil {
+		q.sample = new(batch[0].item)
+	}
+	if !q.probing && q.Down() {
+		q.probing = true
+		go q.probe()
+	}
 	close(q.changed)
 	q.changed = make(chan struct{})
+}
+
+// probe keeps asking a judge that is down. A sentry then takes no votes, so no other call may show whether it still is.
+func (q *Queue[K, T]) probe() {
+	for probing := true; probing; {
+		select {
+		case <-q.life.Done():
+			return
+		case <-time.After(failedPause):
+		}
+		q.mu.Lock()
+		q.sweep(time.Now())
+		if probing = q.Down(); probing && len(q.waiting) == 0 {
+			q.waiting = append(q.waiting, request[T]{*q.sample, &state{since: time.Now()}})
+			q.startCalls()
+		}
+		q.probing = probing
+		q.mu.Unlock()
+	}
 }

@@ -46,6 +46,8 @@ type limiter struct {
 	shaper         bucket // this delays
 	newFlow        bucket
 	flows          map[int]bucket // by peer
+	// A packet beyond the policer bars all for a time.
+	bar, barredUntil time.Duration
 }
 
 func newLimiter(l *scenario.Limits) *limiter {
@@ -53,6 +55,7 @@ func newLimiter(l *scenario.Limits) *limiter {
 		return nil
 	}
 	made := &limiter{packets: newBucket(l.PolicerPPS, l.PolicerBurst), newFlow: newBucket(l.FlowPPS, l.FlowBurst), flows: map[int]bucket{}}
+	made.bar, made.barredUntil = scenario.Milliseconds(l.PolicerBarMs), longAgo
 	if bytes := newBucket(l.BucketMbit*wire.Mbit, l.BucketBytes); l.BucketDrops {
 		made.bytes = bytes
 	} else {
@@ -63,7 +66,18 @@ func newLimiter(l *scenario.Limits) *limiter {
 
 // admits reports whether a packet passes the policers, one after another. A nil limiter admits all.
 func (l *limiter) admits(now time.Duration, peer, size int) bool {
-	return l == nil || l.flowAdmits(now, peer) && l.packets.take(now, 1) && l.bytes.take(now, size)
+	return l == nil || l.flowAdmits(now, peer) && l.policerAdmits(now) && l.bytes.take(now, size)
+}
+
+func (l *limiter) policerAdmits(now time.Duration) bool {
+	if now < l.barredUntil {
+		return false
+	}
+	passes := l.packets.take(now, 1)
+	if !passes && l.bar > 0 {
+		l.barredUntil = now + l.bar
+	}
+	return passes
 }
 
 func (l *limiter) flowAdmits(now time.Duration, peer int) bool {

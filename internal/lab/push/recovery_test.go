@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
@@ -56,7 +57,7 @@ func (l lan) wantPromisesFrom(t *testing.T, from time.Duration) {
 		for _, p := range source.Publishes {
 			switch i := slices.IndexFunc(n.Saves, func(s record.Save) bool { return s.Block == p.Answer }); {
 			case i < 0:
-				t.Fatalf("node %d never got the block of %v", n.Index, p.At)
+				t.Fatalf("node %d never got the block of %v, which breaks a promise", n.Index, p.At)
 			case p.At >= from:
 				worst = max(worst, n.Saves[i].At-p.At)
 			}
@@ -71,7 +72,7 @@ func (l lan) wantPromisesFrom(t *testing.T, from time.Duration) {
 		}
 		t.Logf("node %d got %d of %d votes, and its slowest block took %v", n.Index, got, cast, worst)
 		if worst > promised || cast == 0 || 100*got < 99*cast {
-			t.Fail()
+			t.Error("that breaks a promise")
 		}
 	}
 }
@@ -128,4 +129,23 @@ func TestThePromisesHoldAgainTenSecondsAfterALinkFaultEnds(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAGuardAgainstFloodsBreaksNoPromise(t *testing.T) {
+	for seed := range 3 {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			l := newLAN(t, 10, seed, "duration=60s")
+			l.ownLink(l.other).Down = scenario.Limits{PolicerPPS: 4000, PolicerBurst: 1000, PolicerBarMs: 5000}
+			l.wantPromisesFrom(t, 0)
+		})
+	}
+}
+
+// The node finds a guard only by tripping it.
+func TestAGuardThatBarsForLongerThanTheWindowLosesNoVotes(t *testing.T) {
+	knownbug.Expect(t, "breaks a promise")
+	l := newLAN(t, 4, 1, "duration=20s")
+	l.ownLink(l.other).Down = scenario.Limits{PolicerPPS: 4000, PolicerBurst: 1000, PolicerBarMs: 9500}
+	l.wantPromisesFrom(t, 0)
 }

@@ -152,6 +152,10 @@ const (
 	// A pause counts for at most idleFactor times what the loads before it took at the pace. Several add up to longestBusy.
 	// More finds the limit of a half-idle link in fewer cuts, and underrates one that is used in bursts.
 	idleFactor, longestBusy = 8, 50 * time.Millisecond
+	// A guard against floods is taken to bar a node for leastBar to longestBar. A longer bar makes blocks late whatever the node does.
+	leastBar, longestBar = 2 * time.Second, 10 * time.Second
+	// What trips it is leastFlood bytes, more than any train, at burstiness times the last second's rate. Less takes more outages for a guard.
+	leastFlood, burstiness = longTrain * fullDatagram, 3
 	// An overrun of under briefTime corrects no limit, and so long a silence is no outage.
 	briefTime = 20 * time.Millisecond
 )

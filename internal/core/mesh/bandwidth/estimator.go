@@ -34,6 +34,8 @@ type Estimator struct {
 	Reserved func() bool
 	// Full, if set, reports that catch-up fills the downlink, and knows its rate from that. A train waits for it to end.
 	Full func() bool
+	// Guarded, if set, is called when peers must learn of the rates at once, or their next push may cut the node off.
+	Guarded func()
 
 	env    *env.Env
 	table  peer.Table
@@ -54,6 +56,7 @@ type Estimator struct {
 
 	underrated stretch // of the downlink
 	bursts     bursts
+	guard      guard
 	// limitedUntil is when DownlinkLimits may next bring a train forward.
 	limitedUntil env.Time
 }
@@ -143,6 +146,9 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, wait
 	full := e.down.full.add(e.env.Now(), bytes, saturated*e.down.rate, fullFor) && e.bursts.worthATrain()
 	if e.underrated.add(e.env.Now(), bytes, gain*e.down.rate, underratedFor) || full {
 		e.onFull(&e.down, trainReserve/2)
+	}
+	if rate := e.guard.add(e.env.Now()-waited, bytes, from.Skipped > 0); rate > 0 {
+		e.heedGuard(2 * rate)
 	}
 	e.sampleArrival(from, bytes, e.env.Now()-waited)
 	e.carried(&e.down, bytes*int(1+min(from.Skipped, fullSay)))

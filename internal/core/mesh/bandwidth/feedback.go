@@ -232,7 +232,7 @@ func (e *Estimator) alone(with *peer.Peer) bool {
 
 // Congestion implements uplink.Feedback.
 func (e *Estimator) Congestion() uplink.Congestion {
-	return uplink.Congestion{Limited: e.up.sustained(e.env.Now()) < e.up.rate || e.up.peak() > e.up.rate}
+	return uplink.Congestion{Limited: e.up.sustained(e.env.Now()) < e.up.rate || e.up.peak() > e.up.rate, Guarded: e.down.guarded && e.down.limits(e.env.Now())}
 }
 
 // FlowRate implements uplink.Feedback.

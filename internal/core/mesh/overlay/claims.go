@@ -62,6 +62,17 @@ func (o *Overlay) tellEverybody() {
 	o.replan()
 }
 
+// TellRates claims a change of the rates now, whatever the limit on revisions.
+func (o *Overlay) TellRates() {
+	o.claims.revisions.Refund(1)
+	o.reviseRates()
+	for _, c := range o.roster.items {
+		if c.ping.waiting && c.ping.outdated { // its retry may be seconds away
+			o.live.stopWaiting(c)
+		}
+	}
+}
+
 func (o *Overlay) reviseRates() {
 	kbit := func(bytesPerSecond float64) uint32 { return uint32(min(bytesPerSecond/wire.Kbit, math.MaxUint32)) }
 	differs := func(a, b uint32) bool { return float64(max(a, b)) > materialChange*float64(min(a, b)) }

@@ -64,6 +64,8 @@ type Sender interface {
 type Congestion struct {
 	// Limited says that the uplink has lately been given more than it carries. Its rate is now what it delivered then.
 	Limited bool
+	// Guarded says that the node may be cut off for seconds if more comes than the downlink's rate.
+	Guarded bool
 }
 
 // WireSize returns the most that sending m puts on the wire.

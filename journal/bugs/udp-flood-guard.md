@@ -26,6 +26,7 @@ A silence that begins amid a burst limits the downlink (`bandwidth/guard.go`). P
 | and a strict pull | 5 of 5 real runs held, but only 9 of 15 simulated ones. The next push came before peers had been told. |
 | and peers are told at once | 27 of 30 simulated runs held, and 4 of 5 real ones. |
 | and that waits for no ping's retry | 43 of 45 simulated runs held. The other two had every block in time, and lost 1.6 and 4.3% of the votes. In both, the start's trains had tripped the guard, and the next trip showed no gap. |
+| and unanswered sends show the bar, in place of a gap in the counters | 44 of 45 held. The other lost 1.3% of the votes. An idle, lossy network had also shown such gaps. |
 
 ## What is left
 

@@ -26,3 +26,5 @@ The same. While the uplink is limited, the lost tails of all flows also count to
 | each flow learns alone | 22 s | 4.9 s, in one run |
 | all flows together | 3.5 s | 4.9 to 9.8 s, on busy cores |
 | and the false limit is lifted | 1.9 s | 1.2 to 2.7 s |
+
+Lifting the limit on every such path broke `TestABusyLinkIsKeptFullWithLittleLoss`: a deep policer that is just empty clips turns too. So it stays if a longer turn has lately passed. The 20 nodes then take 2.1 s.

@@ -29,6 +29,7 @@ func TestAJudgeIsDownFromTenSecondsOfFailuresUntilItsNextAnswer(t *testing.T) {
 		for second := range 24 {
 			works.Store(second == 15)
 			q.Ask([]int{second}, func(int) int { return second }, Timeout)
+			synctest.Wait()
 			if want := second >= 10 && second < 15; q.Down() != want {
 				t.Errorf("at %d s, down is %v", second, !want)
 			}

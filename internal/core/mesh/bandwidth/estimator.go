@@ -147,7 +147,7 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, wait
 	if e.underrated.add(e.env.Now(), bytes, gain*e.down.rate, underratedFor) || full {
 		e.onFull(&e.down, trainReserve/2)
 	}
-	if rate := e.guard.add(e.env.Now()-waited, bytes, from.Skipped > 0); rate > 0 {
+	if rate := e.guard.add(e.env.Now()-waited, bytes); rate > 0 {
 		e.heedGuard(2 * rate)
 	}
 	e.sampleArrival(from, bytes, e.env.Now()-waited)

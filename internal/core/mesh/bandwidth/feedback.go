@@ -58,6 +58,9 @@ type turn struct {
 
 // Left implements uplink.Feedback.
 func (e *Estimator) Left(t uplink.Turn) {
+	if t.Class != wire.Control { // which may need no answer
+		e.guard.sent(t.At)
+	}
 	// What no report will name is taken to fare like the next turn that one does.
 	e.unsampled = min(e.unsampled, shortTrain*fullDatagram) + t.Bytes
 	if t.Bytes <= smallDatagram || t.Class == wire.Control || !t.To.Abilities.Reads(wire.TypeArrivals) {
@@ -91,6 +94,8 @@ func (e *Estimator) onArrivals(from *peer.Peer, m *wire.Arrivals) {
 		if t := &f.turns[0]; now-t.link.at < memory {
 			s := sample{t.link, int(t.end - t.first), t.lost}
 			f.out.add(s)
+			f.depth.passed(now, t)
+			e.depth.passed(now, t)
 			if f.depth.add(now, t, &f.gauge); e.up.limits(now) { // which a few peers cannot bring about
 				e.depth.add(now, t, &e.up.gauge)
 			}

@@ -12,21 +12,25 @@ type guard struct {
 	// burst and recent are the bytes a second that have come in about the last burstTime and the last second, as of at.
 	burst, recent float64
 	at            env.Time
-	// A silence that began amid a burst, at the rate barred, ended at reopened.
-	barred   float64
-	reopened env.Time
+	// unanswered is when the node first sent something in the present silence, once that had lasted half of leastBar.
+	unanswered env.Time
 	// Until then another trip shows that the last was no chance.
 	suspectedUntil env.Time
 }
 
-// add takes a datagram. If that shows that all was lost in a silence which began amid a burst, it returns the rate that had come, and else zero.
-func (g *guard) add(at env.Time, bytes int, afterGap bool) (tripped float64) {
-	silence := max(0, at-g.at)
-	if silence > leastBar && silence < longestBar && g.burst > max(burstiness*g.recent, leastFlood/burstTime.Seconds()) {
-		g.barred, g.reopened = g.recent, at
+// sent takes a turn that leaves. A network that is merely idle would answer it.
+func (g *guard) sent(at env.Time) {
+	if g.unanswered <= g.at && at-g.at > leastBar/2 {
+		g.unanswered = at
 	}
-	if afterGap && at-g.reopened < leastBar {
-		tripped, g.barred = g.barred, 0
+}
+
+// add takes a datagram. If that ends a bar which began amid a burst, it returns the rate that had come, and else zero.
+func (g *guard) add(at env.Time, bytes int) (tripped float64) {
+	silence := max(0, at-g.at)
+	barred := g.unanswered > g.at && at-g.unanswered > leastBar/2 && silence < longestBar
+	if barred && g.burst > max(burstiness*g.recent, leastFlood/burstTime.Seconds()) {
+		tripped = g.recent
 	}
 	g.burst = g.burst*math.Exp(-silence.Seconds()/burstTime.Seconds()) + float64(bytes)/burstTime.Seconds()
 	g.recent, g.at = g.recent*math.Exp(-silence.Seconds())+float64(bytes), at

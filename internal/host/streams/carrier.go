@@ -29,7 +29,7 @@ type remote struct {
 	end  context.CancelFunc
 
 	pending     []wire.Message // not yet with the core
-	released    bool           // the carrier's next flush takes them
+	released    int            // the carrier's next flush takes so many of them
 	corkers     []*connection  // that have ever been corked
 	unsent      int
 	room        sync.Cond
@@ -185,10 +185,11 @@ func (h *Host) Count(name env.Counter, n int) {
 
 // release has a remote's pending packets go to the core. The caller holds the host's mutex.
 func (c *carrier) release(r *remote) {
-	if len(r.pending) > 0 && !r.released {
-		c.pending, r.released = append(c.pending, r), true
+	if len(r.pending) > 0 && r.released == 0 {
+		c.pending = append(c.pending, r)
 		c.wake()
 	}
+	r.released = len(r.pending)
 }
 
 // flush runs on the core's goroutine.
@@ -197,7 +198,7 @@ func (c *carrier) flush() {
 	h.mu.Lock()
 	remotes, runs := c.pending, make([][]wire.Message, len(c.pending))
 	for i, r := range remotes {
-		runs[i], r.pending, r.released = r.pending, nil, false
+		runs[i], r.pending, r.released = r.pending[:r.released], append([]wire.Message(nil), r.pending[r.released:]...), 0
 	}
 	for name, n := range c.counts {
 		h.config.Count(name, n)

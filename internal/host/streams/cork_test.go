@@ -5,6 +5,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 func TestACorkHoldsPacketsBackButNotThoseOfOtherServices(t *testing.T) {
@@ -31,6 +33,25 @@ func TestACorkHoldsPacketsBackButNotThoseOfOtherServices(t *testing.T) {
 		near.Cork(time.Hour)
 		if d := took(other, otherFar, 1); d > long/2 {
 			t.Errorf("another service's byte took %v", d)
+		}
+	})
+}
+
+func TestAFlushThatWasDueBeforeACorkTakesNothingFromBehindIt(t *testing.T) {
+	pair(t, func(t *testing.T, a, b *node) {
+		near, _ := a.connect(t, b, "corked")
+		time.Sleep(time.Second)
+		r := near.connection.remote
+		a.mu.Lock()
+		r.pending, r.unsent = append(r.pending, &wire.Packet{}), 2
+		a.carrier.release(r)
+		r.pending = append(r.pending, &wire.Packet{})
+		a.mu.Unlock()
+		time.Sleep(time.Second)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if len(r.pending) != 1 {
+			t.Errorf("%d packets are held, want 1", len(r.pending))
 		}
 	})
 }

@@ -176,6 +176,9 @@ func TestAVisitorDoesNotChangeWhatAConfirmationTakes(t *testing.T) {
 		visitor.kill()
 	}
 	w.run(10 * time.Second)
+	for _, n := range w.nodes[1:3] {
+		n.turn(n.ForceReady) // most of their peers have gone at once, as in a partition
+	}
 	w.nodes[0].restart(nil)
 	w.ready(w.nodes[0])
 	if h := w.nodes[0].publish(100); w.holders(h) != 2 {

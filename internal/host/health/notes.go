@@ -40,7 +40,7 @@ func UnreadyNote(why chain.Reason) Note {
 		return Note{"no_peers", "No peer answers. Check the bootstrap addresses, that the network file's name is " +
 			"the same on every node, and that the firewall lets UDP through. " + forcing}
 	case chain.NoQuorum:
-		return Note{"no_quorum", "Too few peers are ready, and most of those that this node needs have not answered. " +
+		return Note{"no_quorum", "Too few peers are ready and in touch with the network, and most of those that this node needs have not answered. " +
 			"They may hold blocks that it lacks, so start or reconnect them. " + forcing}
 	case chain.Behind:
 		return Note{"catching_up", "The node is fetching the blocks that it missed."}

@@ -117,7 +117,7 @@ func (c *checker) quorumInReach(n *node) (times spans) {
 		reach := c.mayAsk(n, other)
 		peers, ready = append(peers, reach), append(ready, reach.and(other.ready))
 	}
-	anybody := atLeast(1, peers)
+	anybody, outnumbered := atLeast(1, peers), c.amongOutnumbered(n)
 	// enough returns when a rule is met.
 	enough := func(rule quorum.Rule) spans {
 		if rule.Alone {
@@ -131,12 +131,37 @@ func (c *checker) quorumInReach(n *node) (times spans) {
 			}
 			members = append(members, reach)
 		}
-		return atLeast(max(1, rule.Needed), members).or(atLeast(rule.Needed, members).and(anybody)...).or(atLeast(rule.ReadyPeers, ready)...)
+		return atLeast(max(1, rule.Needed), members).or(atLeast(rule.Needed, members).and(anybody)...).or(atLeast(rule.ReadyPeers, ready).without(outnumbered)...)
 	}
 	from, memory := -plan.Forever, record.Memory{}
 	for _, next := range slices.Concat(n.Memories, []record.Memory{{At: plan.Forever}}) {
 		times = times.or(enough(c.quorums.For(n.Index, memory)).and(spans{{from, next.At}})...)
 		from, memory = next.At, next
+	}
+	return times
+}
+
+// amongOutnumbered returns when ready peers need not make a quorum for n: most of the nodes that have run, or of the dialable
+// ones, are out of its reach. They still must after a brief pause of a ready node.
+func (c *checker) amongOutnumbered(n *node) (times spans) {
+	for _, withNAT := range []bool{false, true} {
+		var halves []spans // two for a node that is out of reach, and one for a node that has yet to run
+		nodes := 0
+		for _, other := range c.panel {
+			if other.spec.NAT && !withNAT {
+				continue
+			}
+			if nodes++; other != n {
+				apart := together(n, other).not()
+				halves = append(halves, apart, apart.and(spans{{other.firstUp, plan.Forever}}))
+			}
+		}
+		times = times.or(atLeast(nodes+1, halves)...)
+	}
+	for _, pause := range n.running.without(n.awake) {
+		if pause.length() < quorum.BriefPause-c.record.Tolerance && n.ready.contains(pause.from-1) && n.online.contains(pause.to) {
+			times = times.without(spans{{pause.to, n.online.latest(pause.to).to}})
+		}
 	}
 	return times
 }

@@ -4,6 +4,7 @@ package quorum
 
 import (
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
@@ -11,6 +12,9 @@ import (
 
 // several is how many ready peers make a quorum in all but the smallest networks.
 const several = 3
+
+// BriefPause is the pause from which a node no longer takes ready peers that have lost most of the network for a quorum.
+const BriefPause = 15 * time.Second
 
 // Rule is the quorums of one node, given what it remembers. Nodes are named by their index in the plan.
 type Rule struct {

@@ -60,7 +60,11 @@ func (n *Node) forceReady() {
 // ableToGetReady returns, by index, whether a node is ready or could get a quorum from the nodes that are left.
 // Nobody knows what a node that is down will remember, so it counts as able.
 func (w *world) ableToGetReady() []bool {
-	gone := w.goneForGood()
+	gone, lastWent := w.goneForGood()
+	outnumbered := -plan.Forever // the nodes that ran then are no ready peers for a quorum
+	if w.mostAreGone(gone) {
+		outnumbered = lastWent
+	}
 	able := make([]bool, len(w.hosts))
 	for i, h := range w.hosts {
 		able[i] = !gone[i] && (h.process == nil || h.process.ready)
@@ -68,7 +72,7 @@ func (w *world) ableToGetReady() []bool {
 	for grown := true; grown; {
 		grown = false
 		for i := range w.hosts {
-			if !able[i] && !gone[i] && w.canHaveQuorum(i, gone, able) {
+			if !able[i] && !gone[i] && w.canHaveQuorum(i, gone, able, outnumbered) {
 				able[i], grown = true, true
 			}
 		}
@@ -76,7 +80,7 @@ func (w *world) ableToGetReady() []bool {
 	return able
 }
 
-func (w *world) canHaveQuorum(node int, gone, able []bool) bool {
+func (w *world) canHaveQuorum(node int, gone, able []bool, outnumbered time.Duration) bool {
 	rule := w.quorums.For(node, w.hosts[node].recorder.Remembered(plan.Forever))
 	var ready, members, all int
 	for other := range w.hosts {
@@ -84,7 +88,7 @@ func (w *world) canHaveQuorum(node int, gone, able []bool) bool {
 			continue
 		}
 		all++
-		if able[other] {
+		if p := w.hosts[other].process; able[other] && (p == nil || w.planTime(p.started) > outnumbered) {
 			ready++
 		}
 		if slices.Contains(rule.Members, other) {
@@ -97,17 +101,32 @@ func (w *world) canHaveQuorum(node int, gone, able []bool) bool {
 	return rule.Alone
 }
 
-// goneForGood returns, by index, whether a node has stopped and does not start again in this run.
-func (w *world) goneForGood() []bool {
-	gone := make([]bool, len(w.hosts))
+// mostAreGone reports whether most nodes are, or most of the dialable ones.
+func (w *world) mostAreGone(gone []bool) bool {
+	var all, dialable int // those that are gone, less the others
+	for i, spec := range w.plan.Nodes {
+		vote := -1
+		if gone[i] {
+			vote = 1
+		}
+		if all += vote; !spec.NAT {
+			dialable += vote
+		}
+	}
+	return max(all, dialable) > 0
+}
+
+// goneForGood returns, by index, whether a node has stopped and does not start again in this run, and when the last did.
+func (w *world) goneForGood() (gone []bool, last time.Duration) {
+	gone = make([]bool, len(w.hosts))
 	for _, f := range w.plan.Faults {
 		if (f.Kind == scenario.Kill || f.Kind == scenario.PowerLoss) && f.At <= w.planTime(w.engine.now) && f.Until() >= w.plan.End {
 			for _, i := range f.Nodes {
-				gone[i] = true
+				gone[i], last = true, max(last, f.At)
 			}
 		}
 	}
-	return gone
+	return gone, last
 }
 
 var ruinedFile = regexp.MustCompile(`both copies in the file "(\w+)".*remove that file`)

@@ -196,7 +196,7 @@ func (ks *Keys) holeWaitsHere(l *logs.Log) bool {
 func (ks *Keys) WaiveHoles() {
 	for _, p := range ks.keys {
 		if p.place.deferred { // peers hold those blocks
-			p.place.deferred, p.place.unanswered = false, false
+			p.place.deferred = false
 			continue
 		}
 		if lost := ks.Lost(p.Key); lost != nil && lost.Skipped {

@@ -54,7 +54,7 @@ func (ks *Keys) TakePlaces(forced bool) {
 			continue
 		}
 		if spared, deferred := ks.readiness.Spared(); spared == l && deferred && !forced {
-			p.place.deferred, p.place.elsewhere, p.place.unanswered = true, true, true
+			p.place.deferred, p.place.elsewhere = true, true
 		}
 		ks.mayNumber(p)
 		ks.watchHole(p, l)
@@ -126,7 +126,7 @@ func (ks *Keys) reviewNumber(p *publisher, l *logs.Log) {
 	}
 	if at.deferred {
 		at.deferred = slices.ContainsFunc(ks.wants.Of(l), func(w *intake.Want) bool { return w.Owed() && w.Deferred })
-		at.askedAt, at.unanswered = now, at.deferred // the peers are asked once that is over
+		at.askedAt = now // the peers are asked once that is over
 		return
 	}
 	answered, overdue := ks.records.AskAround(p.Key, at.askedAt) && !ks.heads.HasOpenClaim(l), now-at.askedAt >= local.AnswerWait

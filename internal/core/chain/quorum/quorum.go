@@ -37,6 +37,10 @@ type Memory struct {
 	reviser *env.Timer
 	unsaved []store.Peer // what the store is to be given, or nil
 
+	silent      map[ident.Key]env.Time // since when each contact of this run has been, until it answers or is forgotten
+	outnumbered bool                   // as of the last tick
+	waived      bool                   // by the operator, until that ends
+
 	file      []netip.AddrPort // the addresses of the peers file, until the store has taken over
 	lost      bool             // an earlier run had peers, whose addresses are all damaged
 	bootstrap []BootstrapName
@@ -44,7 +48,7 @@ type Memory struct {
 
 // New returns a Memory that is empty until Recall. file is the addresses of the peers file, and lost says that those are damaged.
 func New(node *local.Node, bootstrap []BootstrapName, file []netip.AddrPort, lost bool) *Memory {
-	mem := &Memory{node: node}
+	mem := &Memory{node: node, silent: map[ident.Key]env.Time{}}
 	mem.bootstrap, mem.file, mem.lost = bootstrap, file, lost
 	mem.seen, mem.reviser = map[ident.Key]env.Time{}, mem.node.Env.NewTimer(mem.followPeers)
 	return mem
@@ -59,11 +63,14 @@ func (mem *Memory) Connect(heads *heads.Table, readiness Readiness, upkeep Upkee
 //
 // Ready peers serve a running network. The two majorities start a whole one, since they need no ready peer,
 // and the nodes that get ready by them then serve the rest.
-func (mem *Memory) Quorum(has func(*heads.Row) bool) bool {
+func (mem *Memory) Quorum(has func(*heads.Row) bool) bool { return mem.quorum(has, has) }
+
+// quorum is Quorum, in which only some of the rows may count as ready peers.
+func (mem *Memory) quorum(has, mayVouch func(*heads.Row) bool) bool {
 	switch {
 	case mem.node.Table.BehindSentries():
-		return mem.ReadySubnets(has) > 0
-	case mem.ReadySubnets(has) >= mem.ReadyNeeded():
+		return mem.ReadySubnets(mayVouch) > 0
+	case mem.ReadySubnets(mayVouch) >= mem.ReadyNeeded():
 		return true
 	case mem.RemembersOthers():
 		return mem.mostRemembered(has)
@@ -72,7 +79,7 @@ func (mem *Memory) Quorum(has func(*heads.Row) bool) bool {
 	case mem.lost:
 		// It is no new node, and cannot tell what most of its peers would be. But nodes that are all in that state
 		// would wait for each other for good, so they stand in for ready peers once a new node would be ready.
-		standsIn := func(r *heads.Row) bool { return has(r) && (r.Ready || r.PeersLost) }
+		standsIn := func(r *heads.Row) bool { return mayVouch(r) && (r.Ready || r.PeersLost) }
 		return mem.subnets(standsIn) >= mem.ReadyNeeded() && mem.mostBootstrap(has)
 	default:
 		return mem.heads.Count(has) > 0 && mem.mostBootstrap(has)

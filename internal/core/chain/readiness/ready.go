@@ -109,6 +109,7 @@ func (tr *Tracker) WatchReadiness() {
 		}
 	}
 	tr.noteTouch()
+	tr.memory.CountSilent()
 	switch {
 	case asleep:
 		tr.BeginStart(Paused)
@@ -163,6 +164,7 @@ func (tr *Tracker) Review() {
 func (tr *Tracker) ForceReady() {
 	tr.NoticeSleep()
 	tr.keys.WaiveHoles()
+	tr.memory.WaiveSilent()
 	if tr.start != nil {
 		tr.start.forced = true
 		tr.reviewStart()

@@ -21,6 +21,8 @@ const (
 	lateHeaders = 2 * time.Second
 	// Of one of several active producers, a backlog whose headers add up to more than spareBacklog bytes is not waited for.
 	spareBacklog = 256 << 20
+	// After a pause of under briefPause, a node may go on among outnumbered peers, as it would have without the pause.
+	briefPause = 15 * time.Second
 	// manyClaims is the number of open claims from which a start asks only a panel, until it has caught up with that.
 	manyClaims = 4096
 )
@@ -40,6 +42,8 @@ type start struct {
 	forced bool   // the operator has said not to wait
 	// interrupted says that it follows one that had not ended, which may have known of more peers.
 	interrupted bool
+	// resumes says that the node was running until a moment before, so that outnumbered peers can tell it no less than it knew.
+	resumes bool
 	// keptStore says that the store is from an earlier start, so the disk was not lost.
 	keptStore bool
 
@@ -98,8 +102,10 @@ func (tr *Tracker) BeginStart(cause Reason) {
 	tr.noteUnready(cause)
 	tr.lapse = ""
 	tr.inTouch = env.Never
+	brief := cause == Paused && tr.node.Env.LastSuspend().Length < briefPause
 	tr.start = &start{
-		cause: cause, since: now, advanced: now, id: tr.node.Env.Rand.Uint32() | 1, interrupted: tr.start != nil, keptStore: tr.node.Store.Begun(),
+		resumes: brief && (tr.start == nil || tr.start.resumes),
+		cause:   cause, since: now, advanced: now, id: tr.node.Env.Rand.Uint32() | 1, interrupted: tr.start != nil, keptStore: tr.node.Store.Begun(),
 		answeredAt: env.Never, quorumAt: env.Never, caughtUp: env.Never, named: map[*logs.Log]uint64{}, fetched: map[*logs.Log]int64{},
 		unmet: map[*heads.Row]bool{}, recalled: map[*heads.Row]bool{}, latecomers: map[*heads.Row]lateness{},
 		settled: map[*heads.Row]bool{},
@@ -160,7 +166,7 @@ func (tr *Tracker) reviewStart() {
 	tr.askEnrolled()
 	tr.reviewInformed()
 	waitsForPeers, waitsForRoom := tr.reviewNamed()
-	if s.quorumAt == env.Never && s.informed && tr.memory.Quorum(tr.counts) {
+	if s.quorumAt == env.Never && s.informed && tr.quorum(tr.counts) {
 		tr.formQuorum()
 		return
 	}
@@ -199,8 +205,25 @@ func (tr *Tracker) reviewStart() {
 		tr.BeginStart(CutOff) // the answers are too old to be ready on
 		return
 	}
+	if tr.amongOutnumbered() {
+		tr.BeginStart(s.cause) // they have found that out since they made the quorum
+		return
+	}
 	tr.endStart()
 }
+
+func complete(r *heads.Row) bool { return r.Complete }
+
+// quorum reports whether some rows are enough for the start.
+func (tr *Tracker) quorum(has func(*heads.Row) bool) bool {
+	if tr.start.resumes {
+		return tr.memory.Quorum(has)
+	}
+	return tr.memory.SureQuorum(has)
+}
+
+// amongOutnumbered reports whether the answers would be a quorum, if some of the peers were not outnumbered.
+func (tr *Tracker) amongOutnumbered() bool { return tr.memory.Quorum(complete) && !tr.quorum(complete) }
 
 // awaitsCallers reports whether holders may know this node's address, while nothing would tell it of theirs. It
 // remembers nobody, and cannot tell a new network from a lost disk. Ready peers name the rest of a running
@@ -254,7 +277,7 @@ func (tr *Tracker) formQuorum() {
 // since a new store must learn where the histories begin in order to save them.
 func (tr *Tracker) reviewInformed() {
 	s, now := tr.start, tr.node.Now()
-	if s.answeredAt == env.Never && tr.memory.Quorum(func(r *heads.Row) bool { return r.Complete }) {
+	if s.answeredAt == env.Never && tr.quorum(complete) {
 		s.answeredAt = now
 	}
 	if !s.informed && s.answeredAt != env.Never {

@@ -1,0 +1,93 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+)
+
+// tenWithStandby has ten nodes that hold a block of the first. The last can sign with its key.
+func tenWithStandby(t *testing.T) (w *world, primary, standby *node) {
+	w = idleWorld(t, 10, 1)
+	primary, standby = w.nodes[0], w.nodes[9]
+	standby.signers = []signer.Signer{signer.Of(primary.private)}
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.spread(primary.publish(100))
+	w.run(5 * time.Second)
+	return w, primary, standby
+}
+
+func TestACutOffMinorityMakesNoNodeReady(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		pauses bool
+		after  time.Duration
+	}{{false, 3 * time.Second}, {false, 20 * time.Second}, {true, 20 * time.Second}} {
+		w, primary, n := tenWithStandby(t)
+		if n.pause(c.pauses); !c.pauses {
+			n.kill()
+		}
+		w.isolate(6, 7, 8, 9)
+		missed := primary.publish(100)
+		w.run(c.after)
+		if c.pauses {
+			n.pause(false)
+		} else {
+			n.restart(nil)
+		}
+		w.run(time.Second)
+		if n.stays(false, 3*time.Minute); n.Why() != chain.NoQuorum || !w.nodes[8].Ready() {
+			t.Errorf("%+v: it says that %s, and its peer %q", c, n.Why(), w.nodes[8].Why())
+		}
+		w.isolate()
+		w.redial()
+		if w.ready(n); !n.holds(missed) {
+			t.Errorf("%+v: it is ready without the block", c)
+		}
+	}
+}
+
+func TestAShortPauseInAMinorityNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	w, _, n := tenWithStandby(t)
+	w.isolate(6, 7, 8, 9)
+	w.run(20 * time.Second)
+	n.pause(true)
+	w.run(5 * time.Second)
+	n.pause(false)
+	w.run(time.Second)
+	w.ready(n)
+}
+
+func TestANodeStartsByItselfAfterMostThatItRemembersHaveLeftOneByOne(t *testing.T) {
+	t.Parallel()
+	w, _, n := tenWithStandby(t)
+	n.kill()
+	for _, leaving := range w.nodes[:6] {
+		leaving.kill()
+		w.run(time.Minute)
+	}
+	n.restart(nil)
+	w.ready(n)
+}
+
+func TestAKeyThatLosesItsDiskInAPartitionSignsNoNumberAgain(t *testing.T) {
+	knownbug.Expect(t, "is signed again")
+	w, n, _ := tenWithStandby(t)
+	w.isolate(0, 6, 7, 8)
+	first := n.publish(100)
+	n.kill()
+	w.isolate(6, 7, 8)
+	n.restart(memfs.New())
+	w.ready(n)
+	if p := n.submit(chain.Request{Body: w.body(100)}); p.Header != nil && p.Header.Seq == first.Seq {
+		t.Errorf("number %d is signed again", first.Seq)
+	}
+}

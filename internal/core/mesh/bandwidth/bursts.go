@@ -11,6 +11,7 @@ type bursts struct {
 	began   env.Time // the run of datagrams that have come at twice the estimate
 	run     int      // its bytes
 	seen    bool     // a run has reached burstBytes since the last train
+	outran  env.Time // when a run was last too long for jitter to explain, or zero
 	carried int      // bytes since then
 }
 
@@ -19,6 +20,9 @@ func (b *bursts) add(at env.Time, bytes int, rate float64) bool {
 	b.run, b.carried = b.run+bytes, b.carried+bytes
 	if at-b.began > uplink.Duration(b.run, 2*rate) {
 		b.began, b.run = at, 0
+	}
+	if b.run >= burstBytes && uplink.Duration(b.run, rate)-(at-b.began) > briefTime {
+		b.outran = at
 	}
 	b.seen = b.seen || b.run >= burstBytes
 	return b.run >= burstBytes

@@ -24,7 +24,12 @@ func (e *Estimator) linkBusy() bool { return e.busy() || e.uplink.Backlog(wire.L
 
 func (e *Estimator) reserved() bool { return e.Reserved != nil && e.Reserved() }
 
-func (e *Estimator) catchingUp(d *direction) bool { return d == &e.down && e.Full != nil && e.Full() }
+// catchingUp reports whether catch-up fills the downlink. Answers also wait at peers that keep to an estimate which is too low,
+// but their bursts then outrun it.
+func (e *Estimator) catchingUp(d *direction) bool {
+	outran := e.bursts.outran > 0 && e.env.Now()-e.bursts.outran < fullFor
+	return d == &e.down && e.Full != nil && e.Full() && !outran
+}
 
 func (e *Estimator) lagging() bool { return e.env.Lag() > noisyLag }
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"time"
@@ -135,11 +136,12 @@ func (n *Node) catchUp(peer larkcast.Key, rs *cstypes.RoundState, patience time.
 	}
 	defer closeWith(ctx, conn)()
 	err = writeRequest(conn, rs)
-	begun := false
+	// Consensus takes only two unknown rounds of a height from one source, so each answer is a source of its own.
+	source, begun := sourceID(peer)+p2p.ID(fmt.Sprint("/", n.Stats().CatchUps)), false
 	for answer := bufio.NewReader(conn); err == nil; {
 		var m consensus.Message
 		if m, err = readMessage(answer); err == nil {
-			begun, err = true, n.take(ctx, m, sourceID(peer))
+			begun, err = true, n.take(ctx, m, source)
 		}
 	}
 	pause(n.ctx, retryPause) // consensus takes its messages from a queue

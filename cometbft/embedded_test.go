@@ -12,6 +12,8 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/consensus"
+	typespb "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/proxy"
 	"github.com/cometbft/cometbft/types"
 	"github.com/prometheus/client_golang/prometheus"
@@ -173,4 +175,38 @@ func TestTheWaitForTheGenesisTimeEndsWithTheContext(t *testing.T) {
 	if _, err := cometbft.Start(ctx, e.config); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("the start gave %v", err)
 	}
+}
+
+func TestOnePeerCanTellOfEverMoreRounds(t *testing.T) {
+	e := embed(t, 1, 2)
+	e.config.Comet.Consensus.CreateEmptyBlocks = false
+	node := e.run()
+	env, err := node.Comet().ConfigureRPC()
+	must(t, err)
+	state, callers := env.ConsensusState.(*consensus.State), e.offer(1, cometbft.CatchUpService)
+	nodetest.Until(t, "consensus stands still", func() bool { return state.GetRoundState().Height == 2 })
+	for round := int32(10); round < 13; round++ {
+		vote := &types.Vote{Type: typespb.PrevoteType, Height: 2, Round: round, ValidatorAddress: nodetest.Random(20), Signature: nodetest.Random(64)}
+		nodetest.Until(t, "consensus looks at the round", func() bool {
+			if len(callers) > 0 {
+				caller := <-callers
+				defer caller.Close()
+				_ = cometbft.WriteMessage(caller, &consensus.VoteMessage{Vote: vote}) // it may have given up
+			}
+			return state.GetRoundState().Votes.Prevotes(round) != nil
+		})
+	}
+}
+
+func TestANodeThatSyncsMakesPeersOfItsServers(t *testing.T) {
+	c := planChain(t, 3, testnet.Plan{Validators: 1})
+	c.start(0, 1)
+	trusted, joiner := c.await(1, 1, nil), c.nodes[2].Comet
+	c.await(1, 13, nil)
+	joiner.P2P.MaxNumInboundPeers, joiner.P2P.MaxNumOutboundPeers = 0, 0 // as if others had taken all places
+	s := joiner.StateSync
+	s.Enable, s.TrustHeight, s.TrustHash, s.DiscoveryTime = true, trusted.Height, trusted.Hash, 5*time.Second
+	s.RPCServers = []string{c.nodes[0].Key.String(), c.nodes[1].Key.String()}
+	c.start(2)
+	c.await(2, 1, nil)
 }

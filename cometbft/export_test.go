@@ -20,6 +20,7 @@ func CountPositions(t *testing.T, node *larkcast.Node) int {
 
 var (
 	StartLarkcast = &startLarkcast
+	WriteMessage  = writeMessage
 	EncodeVote    = encodeVote
 	Take          = (*Node).take
 )

@@ -3,11 +3,11 @@ package cometbft
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/larkcast/larkcast"
@@ -21,7 +21,6 @@ const Topic = "cometbft.txs.1"
 const topicMemory = 2 * time.Minute
 
 // takeTransactions subscribes once the node can tell what has been committed lately, which the topic may still offer.
-// The mempool's cache knows only the blocks that this process has executed.
 func (n *Node) takeTransactions() error {
 	if _, ok := n.comet.MempoolReactor().(*mempool.Reactor); !ok { // the application has a mempool of its own
 		return nil
@@ -31,51 +30,63 @@ func (n *Node) takeTransactions() error {
 			return nil
 		}
 	}
-	keys, since := n.committedSince(time.Now().Add(-topicMemory))
-	if !pause(n.ctx, time.Until(since.Add(topicMemory))) {
+	if !pause(n.ctx, time.Until(n.historyBegins().Add(topicMemory))) {
 		return nil
 	}
-	var committed atomic.Pointer[map[types.TxKey]bool]
-	committed.Store(&keys)
-	topic, err := n.lark.Subscribe(Topic, larkcast.TopicConfig{Judge: func(ctx context.Context, batch []larkcast.Message) ([]larkcast.Verdict, error) {
-		return n.judgeTransactions(ctx, batch, *committed.Load())
-	}})
+	topic, err := n.lark.Subscribe(Topic, larkcast.TopicConfig{Judge: n.judgeTransactions})
 	if err != nil {
 		return err
 	}
-	pause(n.ctx, topicMemory)
-	committed.Store(new(map[types.TxKey]bool))
+	if pause(n.ctx, topicMemory) {
+		n.committed.Clear()
+	}
 	<-n.ctx.Done()
 	return topic.Close()
 }
 
-// committedSince returns all transactions that were committed since some time. That is later than wanted if
-// state sync or pruning has left the node without the blocks. A block's time is that of its parent's commit.
-func (n *Node) committedSince(wanted time.Time) (keys map[types.TxKey]bool, since time.Time) {
-	keys, since = map[types.TxKey]bool{}, time.Now()
-	state := n.consensus.GetState()
-	for height := state.LastBlockHeight; height >= state.InitialHeight && since.After(wanted); height-- {
-		block := n.comet.BlockStore().LoadBlock(height)
-		if block == nil {
-			return keys, since
-		}
-		for _, tx := range block.Txs {
-			keys[tx.Key()] = true
-		}
-		since = block.Time
+// historyBegins returns when the last block was committed that state sync or pruning has left the node without, or zero.
+// A block's time is that of its parent's commit.
+func (n *Node) historyBegins() time.Time {
+	s, base := n.consensus.GetState(), n.comet.BlockStore().LoadBaseMeta()
+	switch {
+	case s.LastBlockHeight == 0 || base != nil && base.Header.Height == s.InitialHeight:
+		return time.Time{}
+	case base == nil:
+		return time.Now()
 	}
-	return keys, wanted
+	return base.Header.Time
+}
+
+// recallCommitted stands in for the mempool's cache, which a restart empties. Like that, it leaves out transactions that failed.
+func (n *Node) recallCommitted(states state.Store) {
+	blocks, since := n.comet.BlockStore(), time.Now().Add(-topicMemory)
+	for block := blocks.LoadBlock(blocks.Height()); block != nil; block = blocks.LoadBlock(block.Height - 1) {
+		executed, _ := states.LoadFinalizeBlockResponse(block.Height) // a node may be set to discard them
+		for i, tx := range block.Txs {
+			if results := executed.GetTxResults(); i >= len(results) || results[i].IsOK() {
+				n.committed.Store(tx.Key(), nil)
+			}
+		}
+		if block.Time.Before(since) {
+			return
+		}
+	}
+}
+
+func (n *Node) wasCommitted(tx []byte) bool {
+	_, found := n.committed.Load(types.Tx(tx).Key())
+	return found
 }
 
 // judgeTransactions puts transactions in the mempool, and lets those travel on that the application takes.
-func (n *Node) judgeTransactions(ctx context.Context, batch []larkcast.Message, committed map[types.TxKey]bool) ([]larkcast.Verdict, error) {
+func (n *Node) judgeTransactions(ctx context.Context, batch []larkcast.Message) ([]larkcast.Verdict, error) {
 	type result struct {
 		index   int
 		verdict larkcast.Verdict
 	}
 	results := make(chan result, len(batch))
 	for i, m := range batch {
-		if committed[types.Tx(m.Data).Key()] {
+		if n.wasCommitted(m.Data) {
 			results <- result{i, larkcast.Reject}
 			continue
 		}

@@ -74,6 +74,8 @@ type Node struct {
 	peers     *peers
 	metrics   *p2p.Metrics
 	databases []dbm.DB
+	servers   []larkcast.Key // of state sync
+	committed sync.Map       // the keys of the transactions that were committed shortly before the start
 
 	ctx     context.Context
 	fail    context.CancelCauseFunc
@@ -115,7 +117,7 @@ func Start(ctx context.Context, c Config) (_ *Node, err error) {
 		return nil, err
 	}
 
-	n := &Node{log: c.Logger.With("module", "larkcast"), pool: newPool(), halted: make(chan struct{})}
+	n := &Node{log: c.Logger.With("module", "larkcast"), pool: newPool(), servers: servers, halted: make(chan struct{})}
 	n.ctx, n.fail = context.WithCancelCause(context.Background())
 	defer func() {
 		if err != nil {
@@ -135,7 +137,7 @@ func Start(ctx context.Context, c Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	own := withoutTCP(c.Comet, c.Larkcast.PrivatePeers)
+	own := withoutTCP(c.Comet, slices.Concat(c.Larkcast.PrivatePeers, servers))
 	n.comet, err = node.NewNodeWithContext(ctx, own, c.Validator, nodeKey, c.App, node.DefaultGenesisDocProviderFunc(own),
 		n.openDatabase, n.sharedMetrics(own.Instrumentation), c.Logger)
 	if err != nil {
@@ -174,14 +176,14 @@ func Start(ctx context.Context, c Config) (_ *Node, err error) {
 }
 
 // withoutTCP returns a copy with which CometBFT dials nobody. It always listens, so it gets a loopback port that admits no peer.
-// A sentry's private peers are exempt from the limits on peers.
-func withoutTCP(c *config.Config, private []larkcast.Key) *config.Config {
+// Some keys are exempt from the limits on peers.
+func withoutTCP(c *config.Config, exempt []larkcast.Key) *config.Config {
 	own := *c
 	own.StateSync = new(*c.StateSync)
 	own.P2P = config.DefaultP2PConfig()
 	own.P2P.RootDir, own.P2P.ListenAddress = c.P2P.RootDir, "tcp://127.0.0.1:0"
 	own.P2P.PexReactor, own.P2P.MaxNumInboundPeers, own.P2P.MaxNumOutboundPeers = false, 0, 0
-	for _, key := range private {
+	for _, key := range exempt {
 		own.P2P.UnconditionalPeerIDs += string(peerID(key)) + ","
 	}
 	return &own
@@ -205,6 +207,7 @@ func (n *Node) run(env *rpccore.Environment, in *inbox, limits *config.P2PConfig
 	if err := n.advance(); err != nil {
 		return err
 	}
+	n.recallCommitted(env.StateStore)
 	if err := n.watchConsensus(in.stepped); err != nil {
 		return err
 	}

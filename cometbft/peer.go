@@ -35,6 +35,7 @@ type streamPeer struct {
 	channels *conn.MConnection
 	height   atomic.Int64
 	removed  atomic.Bool
+	supplies atomic.Bool // it has sent a snapshot or a block
 }
 
 func newStreamPeer(key larkcast.Key, outbound bool, metrics *p2p.Metrics) *streamPeer {

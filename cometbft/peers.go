@@ -14,6 +14,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/conn"
 	blocksyncpb "github.com/cometbft/cometbft/proto/tendermint/blocksync"
+	mempoolpb "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	statesyncpb "github.com/cometbft/cometbft/proto/tendermint/statesync"
 	"github.com/cosmos/gogoproto/proto"
 
 	"github.com/larkcast/larkcast"
@@ -73,26 +75,39 @@ func (ps *peers) search() {
 		if ps.comet.Switch().Peers().Size() == 0 {
 			wait = minSearchPause
 		}
-		ps.refill(rand.N(searchesPerSwap) == 0 && !ps.comet.ConsensusReactor().WaitSync())
+		ps.refill(rand.N(searchesPerSwap) == 0)
 	}
 }
 
 // refill brings the outbound peers to their number. To swap, it dials one more, and the next call drops the oldest.
+// A node that syncs always swaps, but keeps those that supply it, and dials its servers besides. Few may have what it needs.
 func (ps *peers) refill(swap bool) {
-	sw := ps.comet.Switch()
-	outbound := slices.DeleteFunc(slices.Clone(sw.Peers().List()), func(p p2p.Peer) bool { return !p.IsOutbound() || sw.IsPeerUnconditional(p.ID()) })
-	room := ps.limits.MaxNumOutboundPeers - len(outbound)
-	if room < 0 {
-		ps.leave(slices.MinFunc(outbound, func(a, b p2p.Peer) int { return a.(*streamPeer).since.Compare(b.(*streamPeer).since) }))
-	} else if swap && len(outbound) > 0 {
+	sw, syncing := ps.comet.Switch(), ps.comet.ConsensusReactor().WaitSync()
+	room := ps.limits.MaxNumOutboundPeers
+	var spare []*streamPeer
+	for _, peer := range sw.Peers().List() {
+		if p := peer.(*streamPeer); p.outbound && !sw.IsPeerUnconditional(p.id) {
+			if room--; !syncing || !p.supplies.Load() {
+				spare = append(spare, p)
+			}
+		}
+	}
+	if len(spare) > 0 && room < 0 {
+		ps.leave(slices.MinFunc(spare, func(a, b *streamPeer) int { return a.since.Compare(b.since) }))
+	} else if len(spare) > 0 && (swap || syncing) {
 		room = max(room, 1)
 	}
-	if room <= 0 {
-		return
+	isPeer := func(key larkcast.Key) bool { return sw.Peers().Has(peerID(key)) }
+	var keys []larkcast.Key
+	if syncing {
+		keys = slices.DeleteFunc(slices.Clone(ps.servers), isPeer)
 	}
-	keys := slices.DeleteFunc(ps.providers(ps.ctx, peerService), func(key larkcast.Key) bool { return sw.Peers().Has(peerID(key)) })
+	if room > 0 {
+		others := slices.DeleteFunc(ps.providers(ps.ctx, peerService), func(key larkcast.Key) bool { return isPeer(key) || slices.Contains(keys, key) })
+		keys = append(keys, others[:min(len(others), room)]...)
+	}
 	var dials sync.WaitGroup
-	for _, key := range keys[:min(len(keys), room)] {
+	for _, key := range keys {
 		dials.Go(func() {
 			if stream, err := ps.lark.Dial(ps.ctx, key, peerService); err == nil {
 				ps.running.Go(func() { ps.keep(stream, true) })
@@ -196,8 +211,15 @@ func (ps *peers) receive(p *streamPeer, channel byte, data []byte) (err error) {
 			return err
 		}
 	}
-	if status, ok := m.(*blocksyncpb.StatusResponse); ok {
-		p.height.Store(status.Height)
+	switch m := m.(type) {
+	case *blocksyncpb.StatusResponse:
+		p.height.Store(m.Height)
+	case *blocksyncpb.BlockResponse, *statesyncpb.SnapshotsResponse:
+		p.supplies.Store(true)
+	case *mempoolpb.Txs: // a peer that lags may have taken them from the topic
+		if m.Txs = slices.DeleteFunc(m.Txs, ps.wasCommitted); len(m.Txs) == 0 {
+			return nil
+		}
 	}
 	ps.owners[i].Receive(p2p.Envelope{Src: p, ChannelID: channel, Message: m})
 	return nil

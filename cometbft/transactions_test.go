@@ -6,9 +6,16 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cometbft/cometbft/blocksync"
+	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p/conn"
+	mempoolpb "github.com/cometbft/cometbft/proto/tendermint/mempool"
+
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/cometbft"
 	"github.com/larkcast/larkcast/cometbft/internal/testnet"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
 // committed returns the keys of a node's transactions, in their order.
@@ -62,6 +69,38 @@ func TestTheTopicBringsNoCommittedTransactionBackAfterARestart(t *testing.T) {
 	must(t, wallet.Post(c.ctx, cometbft.Topic, []byte("second=2")))
 	c.awaitValue(1, "second", "2")
 	if got := c.committed(1); !slices.Equal(got, []string{"first", "second"}) {
+		t.Errorf("the chain has %v", got)
+	}
+}
+
+func TestAPeerBringsNoCommittedTransactionBackAfterARestart(t *testing.T) {
+	c := planChain(t, 2, testnet.Plan{Validators: 1})
+	c.start(0)
+	c.await(0, 1, nil)
+	lagging := c.plain(1)
+	c.submit(0, "first=1")
+	c.awaitValue(0, "first", "1")
+	must(t, c.nodes.Stop())
+	c.start(0)
+	c.await(0, 1, nil)
+	var stream larkcast.PeerConn
+	nodetest.Until(t, "the node takes peers", func() bool {
+		var err error
+		stream, err = lagging.Dial(c.ctx, c.nodes[0].Key, cometbft.PeerService)
+		return err == nil
+	})
+	channels := []*conn.ChannelDescriptor{{ID: mempool.MempoolChannel, Priority: 1}, {ID: blocksync.BlocksyncChannel, Priority: 1}}
+	peer := conn.NewMConnection(stream, channels, func(byte, []byte) {}, nil)
+	peer.SetLogger(log.NewNopLogger())
+	must(t, peer.Start())
+	defer func() { _ = peer.Stop() }() // it may have stopped itself
+	for _, tx := range []string{"first=1", "second=2"} {
+		data, err := (&mempoolpb.Txs{Txs: [][]byte{[]byte(tx)}}).Wrap().(*mempoolpb.Message).Marshal()
+		must(t, err)
+		peer.Send(mempool.MempoolChannel, data)
+	}
+	c.awaitValue(0, "second", "2")
+	if got := c.committed(0); !slices.Equal(got, []string{"first", "second"}) {
 		t.Errorf("the chain has %v", got)
 	}
 }

@@ -11,9 +11,3 @@ We sorted them by their journal pages and the changelog, and did not see each of
 | `cheaper-key-exchange` | It only [halves a handshake's CPU](restart-of-a-machine.md#the-wrong-guess). |
 | `gossipsub-settings` | It adds settings to the comparison. The figures of [gossipsub](gossipsub.md) need it. |
 | `measure-machines` | It is a new tool, `bench/machines`. |
-
-## Unfinished fixes
-
-`alternatives/unfinished-push`, `-links`, `-chain` and `-store` are patches with fixes in progress, by models. None has been through CI, and none has documents.
-The store's ends eviction, syncs a restored folder and keeps a deleted key as a former one. Six cases passed once with it.
-Three tests fail: two still demand eviction, and `TestRetiredKeysLeaveAProducerItsPart` shows that two retired keys leave a producer 15 of its 20 blocks.

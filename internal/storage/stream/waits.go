@@ -102,7 +102,7 @@ func (w *Waits) beginBeyond(latest store.Position) time.Duration {
 }
 
 // ShareWaits bounds a stream's wait for blocks that its node may never get. Without it that wait has no end.
-func (f *Follower) ShareWaits(waits *Waits) { f.waits = waits }
+func (f *Follower) ShareWaits(waits *Waits) { f.waits, f.opened = waits, waits.now() }
 
 // Waiting reports whether the stream may have something to say later, though the store does not change.
 func (f *Follower) Waiting() bool { return len(f.waiting) > 0 }
@@ -122,6 +122,9 @@ func (f *Follower) beginWait(l *lane) {
 	}
 	f.enlist(l)
 	since, passed := f.waits.begin(f.store, l.Position, store.Range{First: first, Last: last})
+	if last <= l.resumed { // Waits has no note of a producer that the node had not heard of
+		passed = min(passed, f.opened)
+	}
 	now := f.waits.now()
 	l.deadline = since + f.store.Grace()/2
 	for _, h := range f.store.Versions(l.Producer, first) {

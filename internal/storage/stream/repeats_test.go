@@ -1,0 +1,42 @@
+package stream_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/storage/store"
+	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+func TestRepeatsPushNoRealBranchOutOfAPosition(t *testing.T) {
+	knownbug.Expect(t, "1 blocks came again")
+	replaced := func(item store.Item) bool {
+		return item.Header.Seq%4 == 1 && item.Header.Seq > 4 && item.Header.Seq < 40
+	}
+	items := signed(100, func(item *store.Item) { item.Header.Replaces = replaced(*item) })
+	all := append(slices.Clone(items), signed(2, otherBytes(2, 2))[1])
+	holed := storeWith(t, slices.DeleteFunc(items, func(item store.Item) bool { return !replaced(item) })...)
+	r := readerOf(t, all).resume(holed)
+	r.repeats = 0
+	r.resume(storeWith(t, all...)).want(all, 0)
+}
+
+// The node saw the side branch only up to block 4, and the reader took it up to block 6.
+func TestAnExpiredBlockInsideAReadersSideBranchDoesNotComeAgain(t *testing.T) {
+	knownbug.Expect(t, "1 blocks came again")
+	items, side := signed(100), signed(6, otherBytes(3, 6))
+	r, s := readerOf(t, slices.Concat(items, side[2:])), storeWith(t, items[90:]...)
+	st.Must(t, s.BeginAfter(st.After(items[89])))
+	s.LearnExpiredEnd(store.ExpiredEnd{Header: side[3].Header, Rival: items[3].Header, Top: 4, Until: 4}, false)
+	f := stream.Follow(s, r.place())
+	r.drain(f)
+	for _, hole := range s.Leases.Wanted() {
+		fetched := side[hole.First-1]
+		fetched.Old, fetched.Age = true, st.Retention
+		st.Save(t, s, 0, fetched)
+	}
+	r.drain(f)
+	r.want(side, 0)
+}

@@ -70,3 +70,5 @@ A reviewer (a model) tried these.
 - **The mute holder** holds. Waiting for ever would let one liar hide every gap.
 - **The stranger** holds only while it is out of reach. In the test as it was, the reader's contacts could reach the archive, so passing the question on by one hop, as sentries do, would find it. That has since been built.
 - **The words claimed too much.** The error said "no longer kept by any peer", even while a peer said that it had the block, and four pages said that nobody has it. They now say that no peer supplied it, which is true in both runs. `lost_block` was described with the same fault.
+
+Archives are now [looked up and asked](gap-though-an-archive-has-it.md).

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
@@ -57,5 +59,41 @@ func TestARestingKeysBlocksThatExpiredInAMinorityAreAGap(t *testing.T) {
 	})
 	if slices.ContainsFunc(w.nodes[4:], func(n *node) bool { return n.Store.Base(w.nodes[0].key) > 4 }) {
 		t.Error("a minority has moved a base")
+	}
+}
+
+func (n *node) findArchives(done func([]ident.Key)) error {
+	n.env.After(0, func() {
+		var keys []ident.Key
+		for _, archive := range n.world.archives {
+			if keys = append(keys, archive.key); !n.world.parted(n.index, archive.index) {
+				n.meet(archive)
+				archive.meet(n)
+			}
+		}
+		done(keys)
+	})
+	return nil
+}
+
+func TestAnArchiveThatNoContactReachesPutsOffAGap(t *testing.T) {
+	t.Parallel()
+	for _, reached := range []bool{true, false} {
+		w, reader, archive := archiveWorld(t, 6, 1, 2, 3, 4)
+		st.Must(t, archive.Store.Consumers.Create("archive", nil))
+		w.archives = []*node{archive}
+		w.isolate(archive.index)
+		f := stream.Follow(reader.Store, nil)
+		for range 300 {
+			if w.run(time.Second); len(events(f)) > 0 {
+				t.Fatal("the stream has ended, though the archive has not said no")
+			}
+		}
+		if reached {
+			w.isolate()
+		}
+		w.until(6*time.Minute, "the stream has its block, or else a gap", func() bool {
+			return slices.ContainsFunc(events(f), func(e stream.Event) bool { return e.Seq == 1 && isGap(e) != reached })
+		})
 	}
 }

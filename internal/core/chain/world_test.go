@@ -46,11 +46,12 @@ var crypto = suite.Real()
 // world is a few chains in virtual time. Every node is every other's neighbour, messages go through
 // the real codec and scheduler, and nothing is pushed: blocks travel by fetch alone.
 type world struct {
-	t       *testing.T
-	paths   *nettest.Network
-	clock   envtest.Clock
-	network *network.Network
-	nodes   []*node
+	archives []*node // those that a lookup finds
+	t        *testing.T
+	paths    *nettest.Network
+	clock    envtest.Clock
+	network  *network.Network
+	nodes    []*node
 	// parted says whether two nodes cannot reach each other.
 	parted func(a, b int) bool
 	// walled, if set, parts nodes for good, whatever isolate does.
@@ -259,7 +260,7 @@ func (n *node) start() {
 	n.Store, n.Validate, n.Saved = s, nil, func(*block.Header) {}
 	n.Chain = chain.New(chain.Config{
 		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink, Asker: ask.New(e),
-		NeighbourLag: crowd, Bulk: n.bulk,
+		NeighbourLag: crowd, Bulk: n.bulk, FindArchives: n.findArchives,
 		Bootstrap: n.bootstrapNames(), PrivatePeers: n.privateKeys(), Signers: n.signers, Checkpoint: n.checkpoint, Remembered: n.remembered,
 		Confirmed: n.confirmed, PeersLost: n.peersLost, Validate: n.validate, Saved: func(h *block.Header) { n.Saved(h) },
 	})

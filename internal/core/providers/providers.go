@@ -34,6 +34,9 @@ const (
 	answerShare, answerBurst = 0.02, 32 << 10
 )
 
+// Archive is the service under which nodes offer the blocks that they hold.
+const Archive = "larkcast.archive"
+
 // Config is what a directory is made of.
 type Config struct {
 	Env     *env.Env

@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/core/providers"
 	"github.com/larkcast/larkcast/internal/proto/strictjson"
 )
 
 // ArchiveService is the name under which nodes offer the blocks that they hold.
-const ArchiveService = "larkcast.archive"
+const ArchiveService = providers.Archive
 
 // archiveRate is how many bytes a second are read for all callers. A block is read whole to check it, even if its caller leaves.
 const archiveRate = 50 << 20

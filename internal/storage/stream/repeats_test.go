@@ -27,6 +27,7 @@ func TestRepeatsPushNoRealBranchOutOfAPosition(t *testing.T) {
 func TestAnExpiredBlockInsideAReadersSideBranchDoesNotComeAgain(t *testing.T) {
 	knownbug.Expect(t, "1 blocks came again")
 	items, side := signed(100), signed(6, otherBytes(3, 6))
+	side[3].Header.Replaces = true
 	r, s := readerOf(t, slices.Concat(items, side[2:])), storeWith(t, items[90:]...)
 	st.Must(t, s.BeginAfter(st.After(items[89])))
 	s.LearnExpiredEnd(store.ExpiredEnd{Header: side[3].Header, Rival: items[3].Header, Top: 4, Until: 4}, false)

@@ -26,3 +26,8 @@ The first version left out where a stretch begins, and so covered a parent that 
 
 A summary that `f7e2ce67` made no longer matches. A reader with over 8 retained side branches gets the oldest again, once and marked, as it does whenever its node has pruned.
 Stretches of version 1 headers, which name no parent, are not folded.
+
+## At the limits
+
+One real node on four shared cores held 564,001 blocks with an early replacement, and 64 consumers. 100 readers resumed together every 8 s, while a pruning dropped 24,000 blocks.
+It stayed ready. The slowest of 1,127 publishes took 57 ms, a checkpoint at most 11 ms, and the node peaked at 459 MiB. That is one run.

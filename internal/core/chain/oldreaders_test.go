@@ -62,16 +62,22 @@ func TestARestingKeysBlocksThatExpiredInAMinorityAreAGap(t *testing.T) {
 	}
 }
 
-func (n *node) findArchives(done func([]ident.Key)) error {
+func (n *node) KnownArchives() (keys []ident.Key) {
+	for _, archive := range n.world.archives {
+		keys = append(keys, archive.key)
+	}
+	return keys
+}
+
+func (n *node) FindArchives(done func([]ident.Key)) error {
 	n.env.After(0, func() {
-		var keys []ident.Key
 		for _, archive := range n.world.archives {
-			if keys = append(keys, archive.key); !n.world.parted(n.index, archive.index) {
+			if !n.world.parted(n.index, archive.index) {
 				n.meet(archive)
 				archive.meet(n)
 			}
 		}
-		done(keys)
+		done(n.KnownArchives())
 	})
 	return nil
 }
@@ -96,4 +102,13 @@ func TestAnArchiveThatNoContactReachesPutsOffAGap(t *testing.T) {
 			return slices.ContainsFunc(events(f), func(e stream.Event) bool { return e.Seq == 1 && isGap(e) != reached })
 		})
 	}
+}
+
+func TestExpiredBlocksAreFetchedFromAnArchiveThreeHopsAway(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 6, 1)
+	w.archives = []*node{w.keepOnly(1, 2, 3, 4)}
+	place := []int{1, 0, 1, 1, 2, 3}
+	w.parted = func(a, b int) bool { return max(place[a], place[b])-min(place[a], place[b]) > 1 }
+	w.nodes[1].wantStream(time.Minute, 6)
 }

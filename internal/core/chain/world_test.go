@@ -260,7 +260,7 @@ func (n *node) start() {
 	n.Store, n.Validate, n.Saved = s, nil, func(*block.Header) {}
 	n.Chain = chain.New(chain.Config{
 		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink, Asker: ask.New(e),
-		NeighbourLag: crowd, Bulk: n.bulk, FindArchives: n.findArchives,
+		NeighbourLag: crowd, Bulk: n.bulk, Archives: n,
 		Bootstrap: n.bootstrapNames(), PrivatePeers: n.privateKeys(), Signers: n.signers, Checkpoint: n.checkpoint, Remembered: n.remembered,
 		Confirmed: n.confirmed, PeersLost: n.peersLost, Validate: n.validate, Saved: func(h *block.Header) { n.Saved(h) },
 	})

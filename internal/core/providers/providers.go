@@ -93,6 +93,11 @@ func (d *Directory) Offer(services []string) {
 	d.offers = offers
 }
 
+// Known returns the providers that have told this node of a service.
+func (d *Directory) Known(service string) []ident.Key {
+	return d.records.of(hash(service), d.Env.Now())
+}
+
 func (d *Directory) offerOf(service uint64) *offer {
 	if i := slices.IndexFunc(d.offers, func(o *offer) bool { return o.service == service }); i >= 0 {
 		return d.offers[i]

@@ -15,7 +15,7 @@ import (
 )
 
 // A search for blocks (gap.go) asks contacts, and a private peer is nobody's contact. So a sentry carries searches both ways.
-// Any node carries a wide search to its contacts, and no further.
+// Any node carries a wide search to its contacts, and those carry it to the archives that they know.
 
 // maxPassedSearches bounds the searches that a sentry has passed on for one peer. Further ones wait for those to end.
 const maxPassedSearches = 256
@@ -92,8 +92,15 @@ func (gs *Gaps) askedOwnPeers(from *peer.Peer, l *logs.Log, m *wire.List) bool {
 		return false
 	}
 	// A List to one's own sentry would begin a whole search there.
-	wide := m.Wide && l != nil && !l.Unlisted && !gs.node.Table.BehindSentries()
-	if len(gs.node.Table.Private()) == 0 && !wide {
+	carries := l != nil && !l.Unlisted && !gs.node.Table.BehindSentries()
+	wide := carries && m.Wide
+	var further []*peer.Peer
+	if wide {
+		further = gs.node.Contacts()
+	} else if carries && m.Far {
+		further = gs.connectedArchives()
+	}
+	if len(gs.node.Table.Private()) == 0 && !wide && len(further) == 0 {
 		return true
 	}
 	s := gs.passedSearchOf(from, m)
@@ -107,8 +114,8 @@ func (gs *Gaps) askedOwnPeers(from *peer.Peer, l *logs.Log, m *wire.List) bool {
 		return true
 	}
 	peers := gs.node.Table.Private()
-	if wide {
-		peers = slices.Concat(peers, gs.contactsToAsk(s))
+	if wide || len(further) > 0 {
+		peers = slices.Concat(peers, gs.stillToAsk(s, further))
 	}
 	if s.offered(gs.node.Now()) {
 		gs.node.Store.Leases.Want(s.asker, l.Key, s.held)
@@ -116,12 +123,26 @@ func (gs *Gaps) askedOwnPeers(from *peer.Peer, l *logs.Log, m *wire.List) bool {
 	return gs.passOn(s, peers)
 }
 
-// contactsToAsk returns the contacts that a wide search waits for. They have PollTime to offer a block, and offerPatience
+func (gs *Gaps) connectedArchives() (peers []*peer.Peer) {
+	if gs.archives == nil {
+		return nil
+	}
+	if keys := gs.archives.KnownArchives(); len(keys) > 0 {
+		gs.node.Table.EachPeer(func(p *peer.Peer) {
+			if slices.Contains(keys, p.Key) {
+				peers = append(peers, p)
+			}
+		})
+	}
+	return peers
+}
+
+// stillToAsk returns those of some peers that a wide search waits for. They have PollTime to offer a block, and offerPatience
 // to deliver it. After that the offer is dropped: one liar may be a contact of every node that the searcher asks.
-func (gs *Gaps) contactsToAsk(s *passedSearch) []*peer.Peer {
+func (gs *Gaps) stillToAsk(s *passedSearch, peers []*peer.Peer) []*peer.Peer {
 	now := gs.node.Now()
 	if age := now - s.began; age < local.PollTime || s.offered(now) && age < offerPatience {
-		return slices.DeleteFunc(slices.Clone(gs.node.Contacts()), func(p *peer.Peer) bool { return p == s.from })
+		return slices.DeleteFunc(slices.Clone(peers), func(p *peer.Peer) bool { return p == s.from })
 	}
 	if !gs.node.IsPrivate(s.holder) {
 		s.held, s.holder, s.shown = 0, nil, nil
@@ -131,9 +152,10 @@ func (gs *Gaps) contactsToAsk(s *passedSearch) []*peer.Peer {
 
 // InterimAnswer returns what a node says of a search that it cannot answer yet. A sentry that does not list the key will
 // never fetch the block, and to be unsure counts only for a time. So it shows the header, as the holder would.
+// A node that fetches from an archive does so too, since in a wide search only a header is an offer.
 func (gs *Gaps) InterimAnswer(from *peer.Peer, m *wire.List) *wire.Headers {
 	s := gs.passed.byPeer.Get(from)[passedName{m.Producer, m.Nonce}]
-	if s != nil && s.shown != nil && s.offered(gs.node.Now()) && gs.logs.Named(m.Producer) == nil {
+	if s != nil && s.shown != nil && s.offered(gs.node.Now()) && (m.Far || gs.logs.Named(m.Producer) == nil) {
 		return &wire.Headers{Producer: m.Producer, Nonce: m.Nonce, Entries: []wire.Entry{*s.shown}}
 	}
 	return &wire.Headers{Producer: m.Producer, Nonce: m.Nonce, Unsure: true}
@@ -153,7 +175,7 @@ func (gs *Gaps) passOn(s *passedSearch, peers []*peer.Peer) (none bool) {
 		// Time alone says nothing, since the budget may have kept the Lists back.
 		gone := s.sent[p] >= int(local.GoneAfter/local.TickEvery) && now-max(s.began, p.Heard) >= local.GoneAfter
 		none = none && (gone || s.sent[p] > maxUnanswered)
-		list := &wire.List{Producer: s.theirs.Producer, Nonce: s.nonce, Search: true, Spans: s.theirs.Spans}
+		list := &wire.List{Producer: s.theirs.Producer, Nonce: s.nonce, Search: true, Far: s.theirs.Wide, Spans: s.theirs.Spans}
 		if gs.node.Spend(s.from, uplink.WireSize(list)) && gs.node.Uplink.Send(p, wire.Control, list) {
 			s.sent[p]++
 		}

@@ -80,3 +80,28 @@ func TestTheRepeatOfAConfirmedBlockBelowThePeersCheckpointsSucceeds(t *testing.T
 		t.Errorf("it got %v, and %d blocks are unconfirmed", repeat.Err, pending)
 	}
 }
+
+func TestANewLabelIsNotConfirmedByTheReceiptsOfTheOld(t *testing.T) {
+	t.Parallel()
+	for _, restart := range []bool{false, true} {
+		w := newWorld(t, 5, 1)
+		n, body := w.nodes[0], w.body(100)
+		n.confirmed = map[ident.Key]store.Position{n.key: idOf(w.confirm(n.offer(body, 1)))}
+		for _, peer := range w.nodes[1:] {
+			peer.Validate = rejectBad
+		}
+		relabel := chain.Request{Seq: 1, Body: body, Label: "bad", Replace: true}
+		n.submit(relabel)
+		if restart {
+			n.kill()
+			n.start()
+			w.ready(n)
+		} else {
+			n.submit(relabel)
+		}
+		w.run(time.Minute)
+		if pending := n.Status().Unconfirmed; pending != 1 {
+			t.Errorf("with restart %v, %d blocks are unconfirmed", restart, pending)
+		}
+	}
+}

@@ -26,3 +26,6 @@ Taking any late offer for a repost needs no frame, but messages would circle for
 ## Cost
 
 A repost travels again. A node that only posts sends 11 more bytes with each offer. Reposts beyond that rate, or through `f7e2ce67`, still stop.
+
+With this and the other fixes to topics and streams of its time, one run each of `go run ./bench/topics -nodes 16` on four cores gave a p95 of 0.62 s, an upload of 1.26 and 121 more sends.
+Before them, at `a2e991a8`, it gave 0.68 s, 1.25 and 119. Every message came.

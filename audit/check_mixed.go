@@ -86,9 +86,11 @@ func (c *trialChecker) answers(j *job) {
 		switch t.Code {
 		case "ambiguous":
 			c.Checked["refusals of a possible retry"]++
-			// A node that has lost its record of who made the key's blocks cannot rule out that another node has the first try.
+			// Another node may have the first try, if one has signed for the key or if this node has lost its record of who did.
 			retryByID := i > 0 && (j.Style == withID || j.Style == impatient)
-			if t.Earlier == 0 && !retryByID || t.Next <= t.Earlier || t.Asked > 0 || i == 0 && !j.Common {
+			shared := slices.ContainsFunc(c.Jobs, func(other *job) bool { return other.Key == j.Key && other.Node != j.Node })
+			unseen := retryByID && (shared || c.lost(j.Node, 0, t.To))
+			if t.Earlier == 0 && !unseen || t.Next <= t.Earlier || t.Asked > 0 || i == 0 && !j.Common {
 				c.fail(1, "ambiguous", "%v, with the numbers %d and %d, to try %d", r, t.Earlier, t.Next, i+1)
 			}
 		case "lost_block":

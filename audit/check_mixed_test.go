@@ -46,6 +46,9 @@ func TestTheCheckerFindsWhatIsWrongWithATrial(t *testing.T) {
 	cut := func(r *record, side ...int) {
 		r.Trial.Faults = append(r.Trial.Faults, &fault{side, bothWays, 3 * sec, 3 * sec, 9 * sec, 9 * sec})
 	}
+	doubtRetry := func(t *trial) {
+		t.Jobs = append(t.Jobs, &job{Style: withID, Hash: "b", Tries: []*try{{}, {From: 5 * sec, To: 5 * sec, Status: 409, Code: "ambiguous", Next: 2}}})
+	}
 	conflict := event{blockID: blockID{Seq: 1}, Kind: "conflict", ID: "id", Hashes: []string{"a"}}
 	for _, c := range []struct {
 		name, rule string
@@ -78,6 +81,8 @@ func TestTheCheckerFindsWhatIsWrongWithATrial(t *testing.T) {
 		{"new bytes taken for a retry", "ambiguous", func(_ *record, t *trial) {
 			t.Jobs = append(t.Jobs, &job{Hash: "b", Tries: []*try{{Status: 409, Code: "ambiguous", Earlier: 1, Next: 2}}})
 		}},
+		{"a retry by ID that is doubted for nothing", "ambiguous", func(_ *record, t *trial) { doubtRetry(t) }},
+		{"or after a lost disk", "", func(r *record, t *trial) { wipe(r, 0); doubtRetry(t) }},
 		{"a block named as lost that a peer holds", "not_lost", func(_ *record, t *trial) {
 			t.Jobs = append(t.Jobs, &job{Hash: "b", Tries: []*try{{From: 13 * sec, To: 13 * sec, Status: 409, Code: "lost_block", Lost: 1}}})
 		}},

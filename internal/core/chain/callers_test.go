@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -148,5 +149,25 @@ func TestTheOnlyBootstrapNodeNeedsThePeerThatItRemembersWithNoConfirmationsToo(t
 				t.Error("it was ready without the block")
 			}
 		})
+	}
+}
+
+// Its folder is that of a network of one, which has nobody to wait for.
+func TestANodeThatIsRestoredFromBeforeItsFirstPeerWaitsForCallers(t *testing.T) {
+	knownbug.Expect(t, "ready without")
+	w := idleWorld(t, 2, 1)
+	w.network.Confirmations = 0
+	w.seedListed, w.forgetful = true, true
+	first, peer := w.nodes[0], w.nodes[1]
+	first.timeToReady(nil)
+	backup := first.disk.Clone()
+	peer.timeToReady(nil)
+	h := first.publish(100)
+	w.spread(h)
+	w.isolate(first.index)
+	w.clock.After(2*time.Second, func() { w.isolate() }) // its peer calls again
+	first.timeToReady(backup)
+	if !first.holds(h) {
+		t.Error("it is ready without its block")
 	}
 }

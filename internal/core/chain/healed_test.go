@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 )
 
 // After a long partition a node's contacts are mostly of its own side, however small that side is.
@@ -20,18 +22,18 @@ func TestANodeIsBehindInTimeWhenItsContactsMissedTheSameBlocks(t *testing.T) {
 		n.push(h, body)
 	}
 	w.run(30 * time.Second)
-	slowest.sync = time.Minute
+	slowest.judgeAfter(time.Minute, always(judge.Accept)) // a disk that slow would count as hung, and make it unready by itself
 	for _, n := range side {
 		n.sync = 4 * time.Second
 	}
 	w.isolate()
 	w.run(10 * time.Second)
 	if slowest.holds(h) || !side[0].holds(h) {
-		t.Fatal("the disks are not as slow as intended")
+		t.Fatal("the nodes are not as slow as intended")
 	}
 	for range 100 {
-		if slowest.Ready() {
-			t.Fatal("it is ready without the block")
+		if slowest.Why() != chain.Behind {
+			t.Fatalf("without the block it is not behind, but %q", slowest.Why())
 		}
 		w.run(100 * time.Millisecond)
 	}

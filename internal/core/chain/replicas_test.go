@@ -31,9 +31,20 @@ func sharedSentryWorld(t *testing.T, sentry int, validators ...int) *world {
 
 func TestValidatorsCountAsReplicas(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "not within 10s: the block is confirmed")
-	w := sharedSentryWorld(t, 1, 0, 2, 3)
-	w.confirm(w.nodes[0].offer(w.body(100), 0))
+	for name, c := range map[string]struct {
+		sentry     int
+		validators []int
+	}{
+		"for each other":   {1, []int{0, 2, 3}},
+		"for their sentry": {0, []int{1, 2, 3}},
+		"for another node": {1, []int{2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "not within 10s: the block is confirmed")
+			w := sharedSentryWorld(t, c.sentry, c.validators...)
+			w.confirm(w.nodes[0].offer(w.body(100), 0))
+		})
+	}
 }
 
 func TestAValidatorSaysThatItIsShortOfReceipts(t *testing.T) {

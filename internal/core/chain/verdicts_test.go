@@ -68,7 +68,8 @@ func TestAGrowingRunOfRejectedBlocksHoldsUpNeitherARunningNodeNorAStart(t *testi
 				n.restart(nil)
 				judging()
 				began := w.clock.Now()
-				w.until(15*time.Second+20*delay, "it is ready", n.Ready)
+				rounds := map[bool]time.Duration{true: 10, false: 20}[remembers]
+				w.until(8*time.Second+rounds*delay, "it is ready", n.Ready)
 				t.Logf("ready after %v", w.clock.Now()-began)
 				n.stays(true, 15*time.Second)
 			})

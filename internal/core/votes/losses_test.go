@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -357,6 +358,16 @@ func (w *world) part(side []*node) {
 // The voter's link fails just before its process does. Its next run knows only how many votes it owed.
 func TestVotesThatDieWithTheirVoterAreCounted(t *testing.T) {
 	t.Parallel()
+	dieWithVotes(t, true)
+}
+
+// That number is not synced, so a power loss can take it, as a lost disk does.
+func TestVotesThatDieWithTheirVotersRecordAreCounted(t *testing.T) {
+	knownbug.Expect(t, "died with their voter")
+	dieWithVotes(t, false)
+}
+
+func dieWithVotes(t *testing.T, keepsRecord bool) {
 	w := newWorld(t, 4, 0)
 	voter := w.nodes[0]
 	w.vote(w.nodes[:1], 20, time.Second)
@@ -368,6 +379,9 @@ func TestVotesThatDieWithTheirVoterAreCounted(t *testing.T) {
 	w.part(nil)
 	w.run(time.Second)
 	voter.Paused = false
+	if !keepsRecord {
+		voter.Votes = nil
+	}
 	voter.start()
 	w.run(countingTime)
 	lost := len(slices.DeleteFunc(accepted, func(data string) bool { return w.nodes[1].got[data] > 0 }))

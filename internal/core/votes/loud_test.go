@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/votes"
 	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -258,6 +259,13 @@ func fallToATwentieth(t *testing.T, seed int, settings ...string) *check.Result 
 	p, voter := loudPlan(t, append(settings, fmt.Sprint("seed=", seed))...)
 	p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 0.5}})
 	return simulate(t, p)
+}
+
+// The votes take 70% of its uplink.
+func TestTheOnlyRelayOfMembersBehindNATRefusesNothingThatItsUplinkCarries(t *testing.T) {
+	knownbug.Expect(t, "of the votes were accepted")
+	p, _ := onlyRelayPlan(t)
+	runLoud(t, p, false)
 }
 
 // The voter has to send each vote to 11 members, and a vote a second takes 1% of its uplink. At 70 the copies on their way

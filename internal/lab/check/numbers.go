@@ -94,8 +94,10 @@ func (c *checker) checkReplacement(v *version, earlier []*version) Excuse {
 	kept := func(u *version) bool { return n.kept(u).contains(at) }
 	toBeHad := func(u *version) bool { return kept(u) || u.inReach(n).covers(at-deadline, at) }
 	// Beside a version that the node has, what is lost is another, which one of its blocks names as the predecessor.
+	// One replacement mends that.
 	lostParent := func(u *version) bool {
-		return !toBeHad(u) && slices.ContainsFunc(c.versions, func(child *version) bool {
+		mended := slices.ContainsFunc(earlier, func(r *version) bool { return r.replaced < at && u.before(r) && kept(r) })
+		return !toBeHad(u) && !mended && slices.ContainsFunc(c.versions, func(child *version) bool {
 			return child.producer == u.producer && child.Seq == u.Seq+1 && slices.Contains(child.prevs, u.Hash) && kept(child)
 		})
 	}

@@ -289,3 +289,56 @@ func TestABlockThatIsLostEverywhereIsNamedAndReplaced(t *testing.T) {
 		}, breaks(check.PublishRefused)},
 	})
 }
+
+// lostBesideASibling is a split whose standby has gone on from its rival. At 20 s some blocks rot on some nodes.
+func lostBesideASibling(w *world, rotten func(rival, next *block.Header) []*block.Header, nodes ...int) split {
+	s := lateRival(w)
+	next := s.successor()
+	s.confirm(12500 * ms)
+	flip := fault(plan.BitRot, 20*sec, 0, nodes...)
+	w.suffer(flip, flip) // each explains one block
+	var left []record.Block
+	for _, h := range []*block.Header{w.headers[1], w.headers[2], w.headers[3], w.headers[4], s.rival, next} {
+		if !slices.Contains(rotten(s.rival, next), h) {
+			left = append(left, record.BlockOf(h))
+		}
+	}
+	for _, i := range nodes {
+		w.nodes[i].Holds(20*sec, left)
+	}
+	return s
+}
+
+// replaceAt has the standby's operator give number 4 to other bytes.
+func (s split) replaceAt(at time.Duration) split {
+	h := *s.rival
+	h.Hash = sha256.Sum256([]byte(at.String()))
+	s.nodes[standby].Replaced(at, record.BlockOf(&h), 1)
+	for i := range s.nodes {
+		s.branchOut(i, &h, at)
+	}
+	return s
+}
+
+func TestBesideAHeldVersionOnlyAnUnreplacedPredecessorCanBeLost(t *testing.T) {
+	all, falseLoss := []int{0, 1, 2, 3, 4, 5, 6, standby}, breaks(check.FalseLoss)
+	parent := func(rival, _ *block.Header) []*block.Header { return []*block.Header{rival} }
+	tell(t, []story{
+		{"the predecessor is lost everywhere", func(w *world) { lostBesideASibling(w, parent, all...).replaceAt(35 * sec) }, nil},
+		{"a peer has it", func(w *world) { lostBesideASibling(w, parent, all[1:]...).replaceAt(35 * sec) }, falseLoss},
+		{"the node itself has it", func(w *world) { lostBesideASibling(w, parent, all[:standby]...).replaceAt(35 * sec) }, falseLoss},
+		{"it has been replaced already", func(w *world) { lostBesideASibling(w, parent, all...).replaceAt(33 * sec).replaceAt(35 * sec) }, falseLoss},
+		{"the block that names it is lost too", func(w *world) {
+			lostBesideASibling(w, func(rival, next *block.Header) []*block.Header { return []*block.Header{rival, next} }, all...).replaceAt(35 * sec)
+		}, falseLoss},
+		{"no block names the lost version", func(w *world) {
+			lostBesideASibling(w, func(_, _ *block.Header) []*block.Header { return []*block.Header{w.headers[4]} }, all...).replaceAt(35 * sec)
+		}, falseLoss},
+		{"the other version is in reach, and not held", func(w *world) {
+			s := lostBesideASibling(w, parent, all...)
+			held := &w.nodes[standby].Inventories[len(w.nodes[standby].Inventories)-1].Blocks
+			*held = slices.DeleteFunc(slices.Clone(*held), func(b record.Block) bool { return b == record.BlockOf(w.headers[4]) })
+			s.replaceAt(35 * sec)
+		}, falseLoss},
+	})
+}

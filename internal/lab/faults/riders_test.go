@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/plan"
@@ -53,14 +55,11 @@ func TestMembersThatRelayNothingDoNotStarveThoseThatWork(t *testing.T) {
 	if !*huge && os.Getenv(knownbug.Show) == "" {
 		t.Skip("needs -huge")
 	}
-	for seed := uint64(1); seed <= 6; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			// The idle members take the first copies of the last block from its only holder. A change of timing can move that to another seed.
-			if seed == 2 {
-				knownbug.Expect(t, "lacking")
-			}
-			riders(59, seed).endure(t, 2)
-		})
+	// The idle members take the first copies of a block from its only holder.
+	starved := func(r check.Rule) bool {
+		return isSlow(r) || r == check.Lacking || r == check.PublishRefused || r == check.ConfirmedLate
 	}
+	someFail(t, []string{"1", "2", "3", "4", "5", "6"}, starved, func(t *testing.T, seed string) []check.Violation {
+		return riders(59, must(strconv.ParseUint(seed, 10, 64))).endure(t, 0).Breaking(2)
+	})
 }

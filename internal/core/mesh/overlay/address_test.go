@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -24,28 +25,42 @@ func mustBeDialedAt(t *testing.T, n *testNet, node *testNode, addr netip.AddrPor
 
 func TestANodeIsDialedWhereItIsToldThatItCanBe(t *testing.T) {
 	for _, otherIP := range []bool{false, true} {
-		n := settledNet(t, *nodesFlag)
-		node := n.firstNode(true)
-		addr := netip.AddrPortFrom(node.addr.Addr(), 4444)
-		if otherIP {
-			addr = netip.MustParseAddrPort("10.8.8.8:4444")
-		}
-		node.forward(addr).Advertise(addr)
-		node.flush()
-		n.run(time.Minute)
-		for n.add(true); !node.id.Subtree(node.Depth()).Contains(n.nodes[len(n.nodes)-1].id); {
-			n.add(true)
-		}
-		newcomer := n.nodes[len(n.nodes)-1].start()
-		if n.run(3 * time.Second); newcomer.peerFor(node) == nil || newcomer.peerFor(node).Addr != addr || node.Status().Unreached.IsValid() {
-			t.Fatalf("it was not dialed at %v: %+v", addr, node.Status())
-		}
+		dialForwarded(t, settledNet(t, *nodesFlag), otherIP)
+	}
+}
 
-		node.forwarded = netip.AddrPort{}
-		node.Advertise(netip.AddrPort{})
-		if n.run(time.Minute); node.Reachable() {
-			t.Errorf("it lost its mapping, and still has %+v", node.Status())
-		}
+// Timing decides which networks show it.
+func TestANodeIsDialedAtItsForwardedPortThoughItsRouterAnswersFromAnother(t *testing.T) {
+	knownbug.Expect(t, "it was not dialed")
+	for i := range 40 {
+		n := settledNet(t, *nodesFlag+i/2)
+		n.staleMappings = true
+		dialForwarded(t, n, i%2 == 1)
+	}
+}
+
+// dialForwarded gives a node behind NAT a forwarded port, at which a newcomer must reach it, and then takes that away.
+func dialForwarded(t *testing.T, n *testNet, otherIP bool) {
+	node := n.firstNode(true)
+	addr := netip.AddrPortFrom(node.addr.Addr(), 4444)
+	if otherIP {
+		addr = netip.MustParseAddrPort("10.8.8.8:4444")
+	}
+	node.forward(addr).Advertise(addr)
+	node.flush()
+	n.run(time.Minute)
+	for n.add(true); !node.id.Subtree(node.Depth()).Contains(n.nodes[len(n.nodes)-1].id); {
+		n.add(true)
+	}
+	newcomer := n.nodes[len(n.nodes)-1].start()
+	if n.run(3 * time.Second); newcomer.peerFor(node) == nil || newcomer.peerFor(node).Addr != addr || node.Status().Unreached.IsValid() {
+		t.Fatalf("it was not dialed at %v: %+v", addr, node.Status())
+	}
+
+	node.forwarded = netip.AddrPort{}
+	node.Advertise(netip.AddrPort{})
+	if n.run(time.Minute); node.Reachable() {
+		t.Errorf("it lost its mapping, and still has %+v", node.Status())
 	}
 }
 

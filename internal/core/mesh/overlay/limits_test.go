@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/lab/footprint"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -36,6 +37,20 @@ func (n *testNet) crowd(count int, over time.Duration, addr func(int) netip.Addr
 
 func TestThousandsOfIdentitiesFromOneSubnetGetABoundedShare(t *testing.T) {
 	const bytesEach = 4000 // sent to each identity, in the mean
+	if toCrowd, _ := besiege(t); toCrowd > 2000*bytesEach {
+		t.Errorf("the crowd was sent %d bytes", toCrowd)
+	}
+}
+
+func TestThousandsOfIdentitiesDrawNoMoreBytesThanTheySend(t *testing.T) {
+	knownbug.Expect(t, "the crowd drew")
+	if toCrowd, fromCrowd := besiege(t); toCrowd > fromCrowd {
+		t.Errorf("the crowd drew %d bytes with %d", toCrowd, fromCrowd)
+	}
+}
+
+// besiege has 2,000 identities of one subnet call a node, checks what they take of it, and returns the bytes that went each way.
+func besiege(t *testing.T) (toCrowd, fromCrowd int) {
 	n := newNet(t)
 	n.bootstrap = []netip.AddrPort{publicAddr(1, 1)}
 	for i := range 30 {
@@ -46,17 +61,17 @@ func TestThousandsOfIdentitiesFromOneSubnetGetABoundedShare(t *testing.T) {
 	target.bytes = 0
 	before := footprint.Of(target.Overlay, target)
 	n.crowd(2000, 10*time.Second, func(i int) netip.AddrPort { return publicAddr(0, i) })
-	sent := 0
+	toCrowd = target.bytes
 	for _, node := range n.nodes[len(honest):] {
-		sent += node.bytes
+		fromCrowd += node.bytes
 	}
 	s := target.Status()
-	t.Logf("%d sessions, %d handshakes, %d KB sent for %d KB received", s.Sessions, target.env.Counts()["handshakes"], target.bytes>>10, sent>>10)
+	t.Logf("%d sessions, %d handshakes, %d KB sent for %d KB received", s.Sessions, target.env.Counts()["handshakes"], toCrowd>>10, fromCrowd>>10)
 	after := footprint.Of(target.Overlay, target)
 	if t.Logf("memory grew from %d KB to %d KB", before>>10, after>>10); after > 1<<20 {
 		t.Error("that is over a megabyte")
 	}
-	if s.Contacts > len(honest)+subnetPlaces || s.Sessions > len(honest)+maxSubnetSessions || target.Depth() != 0 || target.bytes > 2000*bytesEach {
+	if s.Contacts > len(honest)+subnetPlaces || s.Sessions > len(honest)+maxSubnetSessions || target.Depth() != 0 {
 		t.Errorf("the crowd took too much: %+v", s)
 	}
 	for _, node := range honest[1:] {
@@ -69,6 +84,7 @@ func TestThousandsOfIdentitiesFromOneSubnetGetABoundedShare(t *testing.T) {
 	if target.peerFor(late) == nil {
 		t.Error("a newcomer from another subnet was kept out")
 	}
+	return toCrowd, fromCrowd
 }
 
 func TestACellTakesFewContactsFromOnePublicSubnet(t *testing.T) {

@@ -33,9 +33,11 @@ type testNet struct {
 	byAddr    map[netip.AddrPort]*testNode
 	bootstrap []netip.AddrPort
 	asides    bool // nodes can send from new ports, which few NATs let in
-	tap       func(from *testNode, d wire.Datagram)
-	blocked   func(from, to *testNode) bool
-	lastSent  map[[2]netip.AddrPort]env.Time // by nodes behind NAT
+	// staleMappings has a router answer a new caller through the mapping that a dial-back to it has made.
+	staleMappings bool
+	tap           func(from *testNode, d wire.Datagram)
+	blocked       func(from, to *testNode) bool
+	lastSent      map[[2]netip.AddrPort]env.Time // by nodes behind NAT
 }
 
 type testNode struct {
@@ -240,7 +242,7 @@ func (node *testNode) receive(d wire.Datagram, called netip.AddrPort) {
 		return
 	}
 	// A router answers a new caller from the address that it called, even if a dial-back has just gone to it.
-	if called == node.forwarded && (node.roster.byAddr[d.Addr] == nil || !mapped(cmp.Or(node.outside[d.Addr], node.addr))) {
+	if called == node.forwarded && (!n.staleMappings && node.roster.byAddr[d.Addr] == nil || !mapped(cmp.Or(node.outside[d.Addr], node.addr))) {
 		node.outside[d.Addr] = called
 	}
 	node.Turn(func() {

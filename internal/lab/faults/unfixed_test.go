@@ -1,0 +1,47 @@
+package faults_test
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+)
+
+// someFail marks a bug that fails some of several runs, where any change of timing changes which.
+// A violation of a rule that is not known is another bug, and fails the test.
+func someFail(t *testing.T, names []string, known func(check.Rule) bool, violations func(t *testing.T, name string) []check.Violation) {
+	const symptom = "runs fail, and only in the known way"
+	knownbug.Expect(t, symptom)
+	var failed atomic.Int64
+	t.Run("runs", func(t *testing.T) {
+		for _, name := range names {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				found := violations(t, name)
+				for _, v := range found {
+					if t.Logf("%s: %s", v.Rule, v.Detail); !known(v.Rule) {
+						t.Fail()
+					}
+				}
+				if len(found) > 0 {
+					failed.Add(1)
+				}
+			})
+		}
+	})
+	if !t.Failed() && failed.Load() > 0 {
+		t.Errorf("%d of %d %s", failed.Load(), len(names), symptom)
+	}
+}
+
+func isSlow(r check.Rule) bool { return r.Kind() == check.Slow }
+
+// Each of these has been late, and no fix was made for it.
+func TestSchedulesThatPassOnlyByTimingAreAllInTime(t *testing.T) {
+	onlyIfLong(t)
+	names := []string{"35044a", "62000810a", "81h", "139h", "5001109f", "72000645f", "72000930f", "99300450f", "99300774f", "99300846f", "99300897f"}
+	someFail(t, names, isSlow, func(t *testing.T, name string) []check.Violation {
+		return counted(run(t, named(name)[0].draw()))
+	})
+}

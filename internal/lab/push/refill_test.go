@@ -1,0 +1,36 @@
+package push
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+)
+
+// The last block would take 13 s at the rate to which the link had fallen.
+func TestADownlinkThatRecoversIsFilledWithinTwoSeconds(t *testing.T) {
+	knownbug.Expect(t, "after the recovery took")
+	for _, loss := range []float64{0, 0.2} {
+		for _, seed := range []string{"seed=1", "seed=2", "seed=3", "seed=4"} {
+			lastTakes := func(fallenTo float64) time.Duration {
+				l := newLoad(t, "surge", seed, "nodes=5", "blocks.producers=1", "blocks.size=500000", "blocks.interval=5s", "blocks.surge_for=0s", "duration=21s", "drain=25s")
+				last := l.calls[len(l.calls)-1]
+				last.Size = 4_000_000
+				slow := []int{(last.Producer + 1) % 5}
+				l.Plan.Faults = []plan.Fault{
+					{Kind: scenario.Degrade, For: last.At, Nodes: slow, Link: link.Conditions{DownMbit: fallenTo, Loss: &loss}},
+					{Kind: scenario.Degrade, At: last.At, Nodes: slow, Link: link.Conditions{Loss: &loss}},
+				}
+				l.run(t)
+				return last.everywhere(t) - last.At
+			}
+			sound, recovered := lastTakes(0), lastTakes(2.5)
+			if recovered > sound+2*time.Second {
+				t.Errorf("%s, loss %v: the block after the recovery took %v, and %v on a link that never fell", seed, loss, recovered, sound)
+			}
+		}
+	}
+}

@@ -324,3 +324,23 @@ func TestANodeWithAQuorumInReachGetsReady(t *testing.T) {
 		{"never, with three ready peers", readyAt(plan.Forever, everyone, 3, 4, 6, 7), breaks(check.NeverReady)},
 	})
 }
+
+// Node 5 is behind NAT, so four of the seven nodes that can be dialed are gone. It has three ready peers.
+func TestOutnumberedPeersAreAQuorumOnlyAfterABriefPause(t *testing.T) {
+	neverReadyAfter := func(kind scenario.Kind, span time.Duration) func(*world) {
+		return func(w *world) {
+			w.plan.End = 60 * sec
+			w.plan.Nodes[5].NAT = true
+			w.suffer(fault(scenario.Kill, 12*sec, 0, 3, 4, 6, 7), fault(kind, 13*sec, span, 5))
+			n, memory := w.nodes[5], everyone
+			memory.At = 13*sec + span
+			n.Memories, n.Readiness = []record.Memory{memory}, n.Readiness[:len(n.Readiness)-1]
+			n.Ready(memory.At, false)
+		}
+	}
+	tell(t, []story{
+		{"it has restarted", neverReadyAfter(scenario.Kill, sec), nil},
+		{"or was paused for long", neverReadyAfter(scenario.Pause, 15*sec), nil},
+		{"or briefly", neverReadyAfter(scenario.Pause, 14*sec), breaks(check.NeverReady)},
+	})
+}

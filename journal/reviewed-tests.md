@@ -1,0 +1,87 @@
+# A second reading of changed tests
+
+The reviewer is a model that wrote none of these changes. It read every line that has left a test, a fixture, the lab's checker, the audit or the clients' record since `f7e2ce67`,
+also in tests that were added and then changed. It then judged 23 older loosenings again, most of which [an earlier page](changed-tests.md) had left as they were.
+*Run* marks what it also ran. The other verdicts come from reading.
+
+## Schedule 1010830
+
+The old checker was wrong, and the product was right. Number 4 has two versions, since its producer lost its disk. The second rots on the producer at 35.4 s, and its two other holders return at 53.6 s on older disks.
+So no copy is left, and the pending block 5 names that version. The producer fetches the first version at 54.3 s, and calls number 4 lost from 55.4 s. To confirm block 5 would have hidden the loss.
+
+The new branch of `false_loss` stays. But it had no test, and it was too wide: a producer could ask for one replacement after another, since the lost version stays lost.
+Now a held replacement ends the excuse. `TestBesideAHeldVersionOnlyAnUnreplacedPredecessorCanBeLost` has one story that passes and six that do not. *Run:* without any one of the branch's five conditions, a story fails.
+
+## Since `f7e2ce67`
+
+### Too loose, and tightened
+
+| change | verdict |
+| --- | --- |
+| `TestANodeIsBehindInTimeWhenItsContactsMissedTheSameBlocks` did not change, but its slow disk now counts as hung. | That made the node unready by itself. A slow judge now holds the block back, and the reason must be "behind". *Run:* it fails without `longMissed`. The old test passes without the rule for hung disks, so no bug was hidden. |
+| The audit accepts `ambiguous` without `earlier` for any retry by ID. | The rule needs evidence of an earlier try. Now the node must have lost its store, or another must have been asked to sign for the key. Two stories hold that. |
+| The new `TestAGrowingRunOfRejectedBlocksHoldsUpNeitherARunningNodeNorAStart` went from 5 s and 10 of the judge's delays to 15 s and 20. | *Run:* the first limit never held, and is no promise. The second was far too wide for a start of 6.4 s. It is now 8 s and 10 delays, or 20 for a node that remembers no rejection. |
+| 35044a, 72000645f and 72000930f left the open schedules, and were in no test. | They pass by timing. They are in `TestSchedulesThatPassOnlyByTimingAreAllInTime`. |
+
+### They follow a new rule
+
+| change | verdict |
+| --- | --- |
+| Four tests of lost predecessors demand `lost_block`, apply the remedy, and go on as before. | Stricter. They had pinned a confirmation above a loss. |
+| Tests of shares, rates and the audit's greedy producer demand that a removed key's blocks stay. Two tests of eviction are gone. | Right: no saved block is deleted inside the window. They demand the room after the expiry. |
+| One of many keys fills a third of a store, not half. | That is the rule, and it is bounded on both sides as before. |
+| Tests of compaction use expiry in place of eviction, and a segment shrinks in place of vanishing. | The same assertions. A segment is now compacted under its own name. |
+| `evicted_test.go` builds an earlier release's folder by hand. | Right. It leaves out a folder whose evicted blocks still lie in a shared segment. |
+| `TestRetentionThroughRandomFaults` has no excuse for eviction. | Stricter. |
+| Two tests of a removed key's accomplices lower the rate to an eighth, and allow 8 and 18 blocks, for 10 and 13. | The ceiling now grows at the key's rate, so at the old rate nothing would exceed it. The limits are that rate's. Only the case of the deadline still shows that a restart renews nothing. |
+| Three tests of receipts through one bootstrap node | Stricter: silence and invented receipts confirm nothing. The one exception has its own scene. |
+| Two nodes of seven must make 13 replacements, not 15. | A stated cost. Every confirmed one must still reach every stream, now with three and four sides too. |
+| Positions without a lineage got `skip` or `unknown`. The row "with another number" is gone. | Right: both are refused now, and new tests demand that. |
+| The first release's cursors get marked repeats. `TestAnOldCursorWaitsForTheBlocksOfItsTrail` is gone, and `TestABlockComesToAPositionThatAReadyNodeDoesNotReach` has a lineage of today. | Right: an old position repeats where it would otherwise miss. The repeats are exact, and no released text changed. The order is not compared on the last two streams. |
+| `publish --stream` is tested with `--exec cat`, and three tests set `SignHints`. | The same assertions. A pipe is refused, and hints need the setting. |
+| `TestWindowsGrowWithinBudgetsThatAreGivenBack` is gone. | So are the budgets. The meter's tests bound the memory. |
+| `TestWhatIsTooLargeToBroadcastComesByCatchUp` keeps its proposers from splitting. | Otherwise it would test no catch-up. Shares have their own test. |
+| `TestAProducerHoldsItsAbandonedDraftsToItsRate` keeps its drafts open. | The same count. Otherwise the tighter rule on waste would hide the rate. |
+| The checker and the simulated operator take no outnumbered peers for a quorum. Two tests follow that. | That is the rule's accepted cost. It excuses only waiting, not in an even split, and not after a brief pause. It had no story, and now has three. |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `TestAJoinerFindsAnAcceptedBlockBetweenRejectedOnes`, `TestAConfirmedBlockThatReusesAnExpiredNumberReachesEveryReader`, `TestAnOldPositionGetsTheBlocksBesideALostBranch` | Stricter: each had pinned a miss. |
+| Three marks of fixed bugs are gone, and state sync has a dead first server. | Stricter. |
+| `keepOnly` gives expired blocks their age, a test of retries moves the store's clock too, and a stand-in subscriber says that it gives receipts. | The fixtures were wrong. The assertions are the same. |
+| The real lab no longer adds `missed` to its unread votes, and `load.watch` reads the node's clock. | Stricter. |
+| The new `TestFoldsChangeNoAnswer` went from 400 seeds to 40. | For time alone. *Run:* all 400 pass, in 71 s. |
+| Tests of votes that follow the 20 s of retention, of `Yield`, of the storm and of the pace; `vote_uncounted`, `undelivered`, the read-back and the clients' record | Read again. [The earlier verdicts](changed-tests.md#since-f7e2ce67) stand. |
+| Ports, renamed calls, changed types and messages of failure | No limit changed. |
+
+## Older loosenings
+
+*Restored* means that the old demand is a test again, beside the present one. Each such test fails, and is marked as expected to. All were run.
+
+| | change | verdict |
+| --- | --- | --- |
+| 1 | Five schedules that had passed became open. | Honest marks. 1882 and 99100468 must pass again, 2034 and 142001459f must fail in one kind, and 72000645f is in the next row's test. |
+| 2 | Schedules left the list because timing shifted. | **Restored** as `TestSchedulesThatPassOnlyByTimingAreAllInTime`. Of 11 that were in no test, four are late: 5001109f, 62000810a, 99300450f and 99300846f. They were not traced anew. 1216 and 82003208f pass in other tests. |
+| 3 | The only relay of members behind NAT may refuse 15% of 70 votes a second. | Loosened to pass: they fit its uplink. **Restored.** It refuses 36 of 420. |
+| 4 | The mark in `TestMembersThatRelayNothingDoNotStarveThoseThatWork` was on one seed. | **Mended.** Some of the six must fail, and only by late or pending blocks. Seeds 2 and 5 did. |
+| 5 | Nothing demands that a recovered downlink is filled within 2 s. | **Restored** on whole nodes, as `TestADownlinkThatRecoversIsFilledWithinTwoSeconds`. After a fall to 2.5 Mbit/s a block of 4 MB takes 2.0 to 2.7 s longer than with no fall, and 1.8 to 7.8 s longer under 20% loss. |
+| 6 | A crowd may draw 4,000 bytes an identity. | Loosened to pass. **Restored.** It draws 6.9 MB with 4.8. |
+| 7 | The votes' low priority can be renewed. | Right: blocks go first for as long as they are slow. The test demands the term's end, and every vote. |
+| 8 | The advice after a calm block is 105%. | As exact as before. The figure is no promise. |
+| 9 | The scenario `rounds` flags its votes as urgent. | An easier workload, but for a target of speed and no promise. |
+| 10 | `go test ./...` runs fewer seeds. | CI runs them all. |
+| 11 | Four expected failures became tests of limits. | Large votes: right, since 51 Mbit/s cannot fit 50. Votes that die with their voter's record, and a restore from before the first peer: **restored**. Reused numbers: `TestALostDiskInAPartitionSignsNoNumberAgain` has the mark again. |
+| 12 | `ready_early` excuses lost blocks that are published again. | Right. Every body must be gone before any message has named the block to the node, so it had nothing to wait for. |
+| 13 | `vote_uncounted` leaves out the last 8 s. | Right: such a vote may still come, so no node can count it yet. |
+| 14 | A conflict and a sibling may come inside an accepted gap. | Right: otherwise the reader would lose a saved block. The checker now demands them. |
+| 15 | `TestDeliveryThroughRandomFaults` allows more marked repeats and a longer wait, and its operator drops a lost checkpoint. | Right: none excuses a miss. The repeat needs a node that lacked later blocks, the wait an expired number, and the remedy a checkpoint that every node has lost. |
+| 16 | Tiny frames may take 5 MiB beyond the bound, not 4. | Right: that is the sender's and the test's own memory, at twice the load. The node's bound is the same. |
+| 17 | The clients' record skips a stream's first 132 ms of votes. | Right: those are counted as from before the start. It runs in real time, so its failure with twins can have no mark. |
+| 18 | A withheld body may delay a gap by 12 minutes. | Right: the short wait gave a false gap, and a right answer comes before a fast one. |
+| 19 | A test of a minority's block opens all sessions at the heal. | Right: its world has no overlay to dial them. That scene is still not timed with the real overlay. |
+| 20 | The overlay tests' router became kinder. | Loosened to pass. **Restored** over 40 networks, which all pass with the kinder router. No real router was tried. |
+| 21 | Doubt about "most peers" favours the node. | Looser than the promise, and left so. The record cannot tell who would have answered, so a stricter rule would blame sound nodes. The chain's tests hold a bare majority to 10 s. |
+| 22 | A bare ref binds only if its sender could be asked. | Right: a ref shows neither key nor number. |
+| 23 | Three tests of validators as replicas became one. | **Restored.** `TestValidatorsCountAsReplicas` has all three scenes. |

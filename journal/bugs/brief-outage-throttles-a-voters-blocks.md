@@ -24,6 +24,8 @@ A congested uplink paces votes at 1.2 times their own rate, so each batch had to
 
 Renewing only on misses and queues broke `TestADeeperFallLosesOnlyWhatDoesNotFitAndCountsIt` at a fall to a hundredth. Counting overdue acks too mended that.
 
+A congestion could then still end in a second with no acks at all, while unproven votes held all the credit. One seed of `TestNoMomentOfAFallLosesVotesOfTheOnlyRelayOrOfAProducer` lost 144 of 54,317 deliveries that way. So votes from before the congestion also prolong it, for their 5 s at most.
+
 ## Cost
 
 See [the figures](downlink-policer-with-a-small-burst.md#cost), which cover this change too.

@@ -92,3 +92,25 @@ func TestANodeStaysBehindWhileLiveBlocksTakeAllOfThePace(t *testing.T) {
 		t.Error("it is not behind")
 	}
 }
+
+// So it is after a partition, for the peers on the node's own side.
+func TestPeersThatLackTheBlocksDoNotLeaveTheDownlinkIdle(t *testing.T) {
+	took := func(lacking int) time.Duration {
+		r := newRig(t, 5+lacking)
+		n, holders := r.nodes[0], r.nodes[1:5]
+		n.fetcher.Cap = linkRate / 2
+		for _, h := range holders {
+			n.peers[h.index].RTT = 250 * time.Millisecond // so the others are asked first
+		}
+		blocks, began := oldBlocks(20, holders...), r.env.Now()
+		for _, b := range blocks {
+			n.want(b, history, holders...)
+		}
+		n.await(time.Minute, len(blocks))
+		return r.env.Now() - began
+	}
+	alone, among := took(0), took(40)
+	if t.Logf("catch-up took %v among them, and %v without them", among, alone); among > alone+alone/10 {
+		t.Fail()
+	}
+}

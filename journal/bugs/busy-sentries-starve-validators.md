@@ -21,4 +21,7 @@ second added little. The pulls, which do divide the work, waited behind the copi
 
 With no copies at all, one sentry brings 47 to 55, so the copies are no longer what limits it.
 
+That first fix left catch-up a seventeenth of the link while hints flowed without a pause, and a later change of timing took the returning validator down to 17 blocks.
+So a hint is now not copied while catch-up waits in the uplink, nor to a peer that says that it is behind. With both changes, one sentry brings 44 to 52.
+
 **Cost.** Where a sentry needs over 0.5 s for a block's copies, the rest is pulled, after the 0.25 s in which a push is taken to have ended.

@@ -250,7 +250,7 @@ func (e *Estimator) FlowRate(to *peer.Peer) float64 {
 		f.followClaim(to)
 		rate = min(rate, f.allowed(e.env.Now()))
 		if _, shallow := e.ShortTurn(to); shallow {
-			rate = min(rate, max(f.downlink, leastLimit), e.up.pace(e.env.Now()))
+			rate = min(rate, max(2*f.downlink, leastLimit), e.up.pace(e.env.Now())) // so that data can prove the claim too low
 		}
 	}
 	return rate

@@ -90,7 +90,8 @@ type Config struct {
 	JudgeVote func(Vote) Verdict
 	// JudgeBlock, if set, judges another node's block by its signed header, before any of it is relayed,
 	// fetched or saved. The block has no Body. A producer's stream waits at a deferred block, and at a rejected
-	// one until an accepted one follows. It runs on the node's event loop: it must be quick, and must not call the node.
+	// one until an accepted one follows. The node's event loop waits for it: it must be quick, and must not call the node.
+	// After 2 s the node goes on with the note judge_failing, and takes no block until the call returns.
 	JudgeBlock func(Block) Verdict
 	// ValidateVote is JudgeVote with only two answers. If both are set, a vote must pass both.
 	ValidateVote func(Vote) bool

@@ -97,12 +97,14 @@ func (n *Node) judgeBlocks() func(*block.Header) Verdict {
 
 func (n *Node) askAboutBlocks() func(*block.Header) Verdict {
 	if one := n.config.JudgeBlock; one != nil {
-		return func(h *block.Header) Verdict {
-			if verdict := one(blockOf(h, nil)); verdict <= NotYet {
+		inline := verdicts.NewInline(func(h block.Header) Verdict {
+			if verdict := one(blockOf(&h, nil)); verdict <= NotYet {
 				return verdict
 			}
 			return Reject
-		}
+		})
+		n.judges = append(n.judges, health.Judge{Of: "blocks", Fault: inline.Fault})
+		return func(h *block.Header) Verdict { return inline.Ask(*h) }
 	}
 	if n.config.Judges.Blocks == nil {
 		return nil

@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto"
 	"errors"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -50,4 +52,27 @@ func TestAStartSparesNoBlockForAJudgeThatFails(t *testing.T) {
 	if judging.Start().WaitReady(ctx) == nil {
 		t.Error("it is ready without the block")
 	}
+}
+
+func TestAJudgeBlockThatHangsLeavesTheNodeAnswering(t *testing.T) {
+	t.Parallel()
+	net, released := nodetest.New(t, 3), make(chan struct{})
+	judging := net.Members[2]
+	judging.Config.JudgeBlock = func(larkcast.Block) larkcast.Verdict {
+		<-released
+		return larkcast.Accept
+	}
+	net.Network.Confirmations = 1
+	net.Write()
+	id := mustPublish(t, net.StartAll()[0], larkcast.Draft{Body: []byte("one")})
+	release := sync.OnceFunc(func() { close(released) })
+	context.AfterFunc(nodetest.Context(t), release)
+	awaitStatus(t, judging, "the note", func(s larkcast.Status) bool {
+		return slices.ContainsFunc(s.Notes, func(n larkcast.Note) bool { return n.Code == "judge_failing" })
+	})
+	release()
+	nodetest.Until(t, "the block", func() bool {
+		_, err := judging.Fetch(id)
+		return err == nil
+	})
 }

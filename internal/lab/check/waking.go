@@ -50,6 +50,14 @@ func (c *checker) wakingUntil(n *node, by time.Duration) *waking {
 	memory := n.Remembered(by + c.record.Tolerance)
 	c.traceAddresses(w, memory)
 	w.quorum = c.quorumTime(w, memory)
+	// An address of the peers file may have led to a node that has moved since it answered.
+	for i := 1; i < len(n.Memories); i++ {
+		if until := n.Memories[i].At; c.during(w, until) {
+			if at := c.quorumTime(w, n.Memories[i-1]); at < until {
+				w.quorum = min(w.quorum, at)
+			}
+		}
+	}
 	return w
 }
 

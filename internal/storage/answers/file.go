@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -26,6 +27,8 @@ type file struct {
 	kept      int    // entries at the last rewrite, or at the start
 	stale     bool   // it must be rewritten before a line is added
 	closed    bool
+	// since has the lines that a compaction has yet to take in. It is nil if none is under way, or that is void.
+	since *bytes.Buffer
 	// displaced counts the times that a request took the number of one with an ID that had failed.
 	// The disk is known to tell of the first mended of them.
 	displaced, mended int
@@ -142,11 +145,48 @@ func (b *Book) save(e entry) {
 	if f.closed {
 		return
 	}
-	if f.stale || f.lines > 2*f.kept+spareLines {
+	long := f.lines > 2*f.kept+spareLines && f.since == nil
+	if f.stale || long && f.kept < spareLines {
 		b.replace()
 		return
 	}
-	f.lines, f.unwritten = f.lines+1, append(f.unwritten, b.sealed(&e)...)
+	if long {
+		b.compact()
+	}
+	text := b.sealed(&e)
+	if f.lines, f.unwritten = f.lines+1, append(f.unwritten, text...); f.since != nil {
+		f.since.Write(text)
+	}
+}
+
+// compact is replace for a file so large that publishes must not wait. The old one stays in use until the new one has caught up.
+func (b *Book) compact() {
+	all, since := b.retained(), new(bytes.Buffer)
+	b.file.since = since
+	b.compacting.Go(func() {
+		lock := sync.OnceFunc(b.mu.Lock)
+		err := durable.ReplaceFrom(b.file.path, func(w io.Writer) error {
+			if err := b.writeAll(w, all); err != nil {
+				return err
+			}
+			if f, isFile := w.(*os.File); isFile {
+				if err := f.Sync(); err != nil { // which leaves little for the sync under the lock
+					return err
+				}
+			}
+			if lock(); b.file.since != since {
+				return errors.New("the file has been replaced or removed meanwhile")
+			}
+			_, err := since.WriteTo(w)
+			return err
+		})
+		lock()
+		defer b.mu.Unlock()
+		if b.file.since == since {
+			b.file.since = nil
+			b.checkWrite(err)
+		}
+	})
 }
 
 // write adds the unwritten lines to the file. One that is stale gets them when it is rewritten.
@@ -159,7 +199,7 @@ func (b *Book) write() {
 
 // replace writes the file anew.
 func (b *Book) replace() {
-	b.file.stale, b.file.unwritten = false, nil
+	b.file.stale, b.file.unwritten, b.file.since = false, nil, nil
 	b.checkWrite(b.rewrite())
 }
 
@@ -192,7 +232,7 @@ func (b *Book) mend() {
 // checkWrite removes the file after a failed write, since its older lines may be wrong now.
 func (b *Book) checkWrite(err error) {
 	if err != nil && !b.file.closed {
-		b.file.stale = true
+		b.file.stale, b.file.since = true, nil
 		removal := durable.Remove(b.file.path)
 		if removal == nil {
 			b.file.mended = b.file.displaced
@@ -212,20 +252,30 @@ func (f *file) add(text []byte) error {
 
 // rewrite leaves one line for each entry that has not expired.
 func (b *Book) rewrite() error {
-	var all []*entry
+	all := b.retained()
+	return durable.ReplaceFrom(b.file.path, func(w io.Writer) error { return b.writeAll(w, all) })
+}
+
+// retained returns a copy of those entries, and takes them to be all that the file has.
+func (b *Book) retained() (all []entry) {
 	for _, l := range b.keys {
 		l.removeIf(b.expired)
+		all = slices.Grow(all, len(l.entries)+1)
 		if b.recent(l.unseen.made) {
-			all = append(all, &l.unseen)
+			all = append(all, l.unseen)
 		}
-		all = append(all, l.entries...)
+		for _, e := range l.entries {
+			all = append(all, *e)
+		}
 	}
 	b.file.kept, b.file.lines = len(all), len(all)
-	return durable.ReplaceFrom(b.file.path, func(w io.Writer) error {
-		out := bufio.NewWriter(w)
-		for _, e := range all {
-			_, _ = out.Write(b.sealed(e)) // Flush returns the error
-		}
-		return out.Flush()
-	})
+	return all
+}
+
+func (b *Book) writeAll(w io.Writer, all []entry) error {
+	out := bufio.NewWriter(w)
+	for i := range all {
+		_, _ = out.Write(b.sealed(&all[i])) // Flush returns the error
+	}
+	return out.Flush()
 }

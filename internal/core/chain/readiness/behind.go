@@ -59,6 +59,9 @@ func (tr *Tracker) keepsUp() bool {
 	return !tr.disabling(all) && !tr.disabling(current)
 }
 
+// provenBehind reports whether the current answers show that the node is behind. The operator's word does not change that.
+func (tr *Tracker) provenBehind() bool { return tr.disabling(tr.heads.CurrentLags()) }
+
 // narrowlyClear reports whether a node was behind within LateAfter, and over a third of its peers still say so.
 // A narrow majority comes and goes with the peers that are asked. The time limit keeps a minority from holding the node.
 func (tr *Tracker) narrowlyClear() bool {
@@ -179,7 +182,7 @@ func (tr *Tracker) reviewLapse() {
 		lapse, tr.trailed = Behind, now
 	case tr.lapse != "" && tr.narrowlyClear(), tr.starves():
 		lapse = Behind
-	case suspected && now-tr.suspected >= local.PollTime && tr.disabling(tr.heads.CurrentLags()):
+	case suspected && now-tr.suspected >= local.PollTime && tr.provenBehind():
 		lapse = Behind
 	case !answered && tr.disabling(tr.lagsByAge(local.SettleTime+local.PollTime)): // no poll has ended in time, so the age decides
 		lapse = Behind

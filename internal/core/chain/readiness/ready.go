@@ -168,7 +168,7 @@ func (tr *Tracker) ForceReady() {
 	if tr.start != nil {
 		tr.start.forced = true
 		tr.reviewStart()
-	} else if tr.lapse == Behind {
+	} else if tr.lapse == Behind && !tr.provenBehind() {
 		tr.lapse, tr.suspected = "", env.Never
 	}
 }

@@ -23,6 +23,8 @@ const (
 	spareBacklog = 256 << 20
 	// After a pause of under briefPause, a node may go on among outnumbered peers, as it would have without the pause.
 	briefPause = 15 * time.Second
+	// Nor is one that is still coming spareAfter after the quorum formed, whose peers did not have it.
+	spareAfter = time.Minute
 	// manyClaims is the number of open claims from which a start asks only a panel, until it has caught up with that.
 	manyClaims = 4096
 )
@@ -309,7 +311,8 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 				s.named[l] = max(s.named[l], cl.Top)
 			}
 			switch {
-			case !tr.heeds(l, cl):
+			case cl.Row.State == heads.Dropped || s.latecomers[cl.Row] != 0 || tr.overLimit(l, cl):
+			case s.settled[cl.Row] && s.caughtUp != env.Never:
 			case l == s.spared.log && (!s.spared.deferred || tr.onlyDeferred(l, cl)):
 			case cl.Open && !s.settled[cl.Row]:
 				s.unmet[cl.Row] = true
@@ -341,7 +344,7 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 	return waits || s.open > 0 || tr.wants.AwaitsHeaders(), waitsForRoom
 }
 
-// toSpare picks the producer to spare, among those beside which another is active: the first with a large backlog,
+// toSpare picks the producer to spare, among those beside which another is active: the first with a long backlog,
 // or else the one whose deferred blocks keep most claims open.
 func (tr *Tracker) toSpare() (spared sparing) {
 	most := 0
@@ -349,7 +352,7 @@ func (tr *Tracker) toSpare() (spared sparing) {
 		if !tr.oneOfSeveral(l.Key) {
 			continue
 		}
-		if !tr.node.Signs(l.Key) && tr.missedBytes(l) > spareBacklog && slices.ContainsFunc(tr.heads.Claims(l), func(cl *heads.Claim) bool { return tr.heeds(l, cl) }) {
+		if !tr.node.Signs(l.Key) && tr.longBacklog(l) && slices.ContainsFunc(tr.heads.Claims(l), func(cl *heads.Claim) bool { return !tr.overLimit(l, cl) }) {
 			return sparing{log: l}
 		}
 		if held := local.Count(tr.heads.Claims(l), func(cl *heads.Claim) bool { return tr.onlyDeferred(l, cl) }); held > most {
@@ -359,11 +362,15 @@ func (tr *Tracker) toSpare() (spared sparing) {
 	return spared
 }
 
-// heeds reports whether a claim can hold up the start.
-func (tr *Tracker) heeds(l *logs.Log, cl *heads.Claim) bool {
+// longBacklog reports whether what the node has missed of a producer is too large to wait for, or comes too slowly.
+func (tr *Tracker) longBacklog(l *logs.Log) bool {
 	s := tr.start
-	overLimit := tr.limiter.Greedy(l) && (tr.limiter.LimitOf(l) == limits.OverShare || cl.OverLimit)
-	return cl.Row.State != heads.Dropped && s.latecomers[cl.Row] == 0 && !overLimit && (!s.settled[cl.Row] || s.caughtUp == env.Never)
+	return tr.missedBytes(l) > spareBacklog || s.quorumAt <= tr.node.Now()-spareAfter && tr.wants.Owes(l, 0, s.named[l])
+}
+
+// overLimit reports whether a producer's limits keep out what a claim names.
+func (tr *Tracker) overLimit(l *logs.Log, cl *heads.Claim) bool {
+	return tr.limiter.Greedy(l) && (tr.limiter.LimitOf(l) == limits.OverShare || cl.OverLimit)
 }
 
 // onlyDeferred reports whether a claim waits only for an application that has taken none of the missed blocks for ServiceWindow.
@@ -479,7 +486,7 @@ func (tr *Tracker) endStart() {
 	} else if s.spared.log != nil {
 		tr.node.Env.Log.Warn("the node does not wait for the large backlog of one producer", "producer", s.spared.log.Key)
 	}
-	if !s.forced && !tr.keepsUp() {
+	if s.forced && tr.provenBehind() || !s.forced && !tr.keepsUp() {
 		tr.lapse = Behind
 	} else {
 		tr.node.Env.Log.Info("the node is ready", "after", (tr.node.Now() - s.since).Round(time.Millisecond), "forced", s.forced)

@@ -40,6 +40,13 @@ func (a *acquaintances) add(addr netip.AddrPort) {
 	}
 }
 
+// addIfRoom is add for a node that is said to be behind NAT, and may only lack proof that it is not. It is the first to go.
+func (a *acquaintances) addIfRoom(addr netip.AddrPort) {
+	if len(a.addrs) < maxAcquaintances && !slices.Contains(a.addrs, addr) {
+		a.addrs = slices.Insert(a.addrs, 0, addr)
+	}
+}
+
 // recall takes the addresses of the last run. If it has remembered peers too, those get the first pause to answer.
 func (a *acquaintances) recall(c Config) {
 	for _, addr := range c.Acquaintances {
@@ -66,7 +73,7 @@ func (o *Overlay) Acquaintances() []netip.AddrPort {
 	return all.addrs
 }
 
-// deserted reports whether no contact answers, or few do and most do not. After a restart the table
+// deserted reports whether no contact answers, or few do and as many do not. After a restart the table
 // lacks those that do not.
 func (d *dialer) deserted() bool {
 	answering := 0
@@ -75,7 +82,7 @@ func (d *dialer) deserted() bool {
 			answering++
 		}
 	}
-	return d.live.cutOff || answering == 0 || answering < fewPeers && (2*answering < len(d.table.items) || d.reach.justRestarted())
+	return d.live.cutOff || answering == 0 || answering < fewPeers && (2*answering <= len(d.table.items) || d.reach.justRestarted())
 }
 
 // callAcquaintances dials all that have no session, if the node is deserted and a round is due.

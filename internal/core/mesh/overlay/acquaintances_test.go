@@ -1,10 +1,12 @@
 package overlay
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -71,6 +73,50 @@ func TestARestartKeepsTheAddressOfAPeerThatWasMetOnlyBriefly(t *testing.T) {
 		t.Errorf("%v would count in a quorum", counted)
 	}
 	if n.run(5 * time.Second); seed.roster.byAddr[caller.addr] == nil {
+		t.Error("it is still alone")
+	}
+}
+
+func TestPunchableNodesCrowdOutNoDialableAcquaintance(t *testing.T) {
+	var a acquaintances
+	for port := range uint16(4 * maxAcquaintances) {
+		if addr := netip.AddrPortFrom(netip.IPv6Loopback(), port); port%4 == 0 {
+			a.add(addr)
+		} else {
+			a.addIfRoom(addr)
+		}
+	}
+	if slices.ContainsFunc(a.addrs, func(addr netip.AddrPort) bool { return addr.Port()%4 != 0 }) || len(a.addrs) != maxAcquaintances {
+		t.Errorf("it keeps %v", a.addrs)
+	}
+}
+
+func TestJoinersWhoseOnlyPeerDiesAtOnceFindEachOther(t *testing.T) {
+	knownbug.Expect(t, "they never met")
+	n := newNet(t)
+	n.found(1)
+	n.run(time.Second)
+	a, b := n.add(false).start(), n.add(false).start()
+	n.run(time.Second)
+	n.nodes[0].Crash()
+	if n.run(time.Minute); a.peerFor(b) == nil {
+		t.Error("they never met")
+	}
+}
+
+func TestTwoNodesThatArePartedFromALargeNetworkFindEachOther(t *testing.T) {
+	knownbug.Expect(t, "it is still alone")
+	n := settledNet(t, 300)
+	node := n.nodes[100]
+	knows := func(a, b *testNode) bool {
+		return slices.Contains(a.dialer.acquaintances.addrs, b.addr) || a.roster.byAddr[b.addr] != nil
+	}
+	i := slices.IndexFunc(n.nodes[3:], func(other *testNode) bool {
+		return other != node && !other.nat && !knows(node, other) && !knows(other, node)
+	})
+	stranger := n.nodes[3:][i]
+	n.partition([]*testNode{node, stranger}, false)
+	if n.run(time.Minute); node.peerFor(stranger) == nil {
 		t.Error("it is still alone")
 	}
 }

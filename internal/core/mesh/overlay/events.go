@@ -41,7 +41,13 @@ func (o *Overlay) onReachChanged() {
 	o.cells.searchSoon()
 }
 
-func (o *Overlay) onFound(addr netip.AddrPort) { o.dialer.acquaintances.add(addr) }
+func (o *Overlay) onFound(addr netip.AddrPort, punchable bool) {
+	if punchable {
+		o.dialer.acquaintances.addIfRoom(addr)
+	} else {
+		o.dialer.acquaintances.add(addr)
+	}
+}
 
 func (o *Overlay) onReferralFailed(addr netip.AddrPort) { o.dialer.keepReferral(addr) }
 

@@ -34,8 +34,8 @@ const (
 type finderHost interface {
 	// enrolNamed sees every list of contacts that arrives, also a late one.
 	enrolNamed(from *contact, named []wire.Contact, punchable bool)
-	// onFound gets the address of each dialable node that fits a question.
-	onFound(netip.AddrPort)
+	// onFound gets the address of each node that fits a question.
+	onFound(addr netip.AddrPort, punchable bool)
 	// onReferralFailed gets each address that a peer named, and at which no session opened.
 	onReferralFailed(netip.AddrPort)
 	// missing answers a Find for the nodes that this one has lost touch with.
@@ -139,9 +139,7 @@ func (f *finder) appendFound(found []wire.Contact, from *contact, find *wire.Fin
 		}
 		h.RTTMillis = millis(from.RTT + time.Duration(h.RTTMillis)*time.Millisecond)
 		found = append(found, h)
-		if find.Order != wire.Punchables {
-			f.host.onFound(h.Addr)
-		}
+		f.host.onFound(h.Addr, find.Order == wire.Punchables)
 	}
 	return found
 }

@@ -1,0 +1,9 @@
+package faults_test
+
+import "testing"
+
+// A forced node was behind (151000419). Nobody called a node that was named only as punchable (151201166v, 151200614v).
+// A peer's first answer about an unlisted producer came late (151102236f). The checker forgot an answer whose peer then moved (151300320a).
+func TestSchedulesOfFewNodesThatWereOnceReadyAndBehind(t *testing.T) {
+	sweepList(t, named("151000419", "151201166v", "151200614v", "151102236f", "151300320a"))
+}

@@ -1,0 +1,30 @@
+# A deserted node did not call those that were named as punchable
+
+**Found by** the random schedules 151201166v and 151200614v.
+
+## How it showed
+
+A joiner's only peer named the producer as a node behind NAT, and went away. The joiner stayed ready and got no blocks. Likewise two joiners never called a node that had been down when they heard of it.
+
+## Cause
+
+Such addresses were not kept, for fear that they would crowd out dialable ones. And a node with one silent contact of two was not deserted.
+
+## Fix
+
+They are kept while there is room, and are the first to go. With under eight contacts that answer, a node is deserted if as many are silent.
+
+## Test
+
+`TestSchedulesOfFewNodesThatWereOnceReadyAndBehind`, and `TestPunchableNodesCrowdOutNoDialableAcquaintance`.
+
+## Cost
+
+In a small network a deserted node sends its two Hellos a round to more addresses, still 128 at most.
+
+## Other options, and what is left
+
+Two related faults are open, each with a test that is expected to fail. No fix was built for either.
+
+- `TestJoinersWhoseOnlyPeerDiesAtOnceFindEachOther`: nobody is referred before its dial-back check ends. Referring earlier would narrow the window of 1.2 s, and cannot close it.
+- `TestTwoNodesThatArePartedFromALargeNetworkFindEachOther`: neither has the other's address. Every node would have to know all.

@@ -24,8 +24,17 @@ func TestAStandbyNumbersABlockAboveRejectedOnes(t *testing.T) {
 	net.StartAll()
 	mustPublish(t, primary, shared(1, "one"))
 	mustPublish(t, primary, shared(2, "two"))
+	replacement := shared(2, "two again")
+	replacement.Replace = true
+	mustPublish(t, primary, replacement)
 	must(t, standby.Close())
 	must(t, standby.Start().WaitReady(nodetest.Context(t)))
+	for _, body := range []string{"one", "two", "two again"} {
+		retry := shared(larkcast.NextSeq, body)
+		retry.Retry = true
+		_, err := standby.PublishDraft(nodetest.Context(t), retry)
+		wantError(t, err, larkcast.ErrAmbiguous)
+	}
 	var id larkcast.BlockID
 	var err error
 	nodetest.Until(t, "the standby stops saying to try again", func() bool {

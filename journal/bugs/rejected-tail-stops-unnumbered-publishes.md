@@ -20,7 +20,7 @@ A header is enough to tell a retry, so the numbering is given those of the block
 
 ## Cost
 
-One call to the event loop, only for a publish that would have been refused.
+[One call to the event loop](retry-of-rejected-sibling-makes-second-block.md).
 
 ## Other options, and what is left
 

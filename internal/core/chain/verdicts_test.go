@@ -218,3 +218,22 @@ func TestADeferredVersionThatOnePeerHoldsLeavesANodeAtACheckpointReady(t *testin
 	holder.branch(trunk[2], 1)
 	n.stays(true, 30*time.Second)
 }
+
+func TestAStartWaitsForItsJudgeThoughThoseThatLackTheBlockAreAQuorum(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 1)
+	for _, n := range w.nodes[4:] {
+		n.kill()
+	}
+	missed := w.nodes[0].publish(100)
+	for _, n := range w.nodes[4:] {
+		n.restart(nil)
+		n.Validate = always(judge.Pending)
+	}
+	n := w.nodes[7]
+	n.stays(false, time.Minute)
+	n.Validate = nil
+	if w.ready(n); !n.holds(missed) {
+		t.Error("it is ready without the block")
+	}
+}

@@ -47,6 +47,8 @@ type Request struct {
 	Behind bool
 	// Refused has headers of the key whose blocks the node will not fetch, because its application keeps them out.
 	Refused []*block.Header
+	// OnlyRefused says that no other block of the key is on its way.
+	OnlyRefused bool
 	// Now is the time, as the store counts it.
 	Now env.Time
 	// Attempt, unless it is nil, will tell what has become of a new number.
@@ -124,14 +126,15 @@ func (b *Book) choose(l *ledger, r Request, next uint64, latest *block.Header) (
 	return next, nil
 }
 
-// doubtAbove returns an error if the first try may be among the blocks that the node lacks, between one number and the latest header.
+// doubtAbove returns an error if the first try may be among the blocks that the node lacks: refused ones, and those between one number and the latest header.
 // Of a refused block the header is enough. Those above one are not coming either, so nobody is told to wait for them.
 func (r *Request) doubtAbove(accounted, next uint64, latest *block.Header) error {
+	if i := slices.IndexFunc(r.Refused, func(h *block.Header) bool { return ContentOf(h) == r.Content }); i >= 0 {
+		return &AmbiguousError{r.Refused[i].Seq, next}
+	}
 	for seq := accounted + 1; latest != nil && seq < latest.Seq; seq++ {
 		switch {
-		case slices.ContainsFunc(r.Refused, func(h *block.Header) bool { return h.Seq == seq && ContentOf(h) == r.Content }):
-			return &AmbiguousError{seq, next}
-		case slices.ContainsFunc(r.Refused, func(h *block.Header) bool { return h.Seq == seq }):
+		case r.OnlyRefused && slices.ContainsFunc(r.Refused, func(h *block.Header) bool { return h.Seq == seq }):
 		case seq == accounted+1:
 			return ErrUnseen
 		default:

@@ -110,11 +110,19 @@ func (ws *Wants) RefusedNext(l *logs.Log) *block.Header {
 	return nil
 }
 
-// NotComing is Refused, unless some other block of the producer is on its way.
-func (ws *Wants) NotComing(key ident.Key) []*block.Header {
+// KeptOut returns some headers of a producer's history whose blocks the node lacks because of its application.
+// only says that no other block is on its way.
+func (ws *Wants) KeptOut(key ident.Key) (headers []*block.Header, only bool) {
 	l := ws.logs.Of(key)
-	if l == nil || slices.ContainsFunc(ws.Of(l), func(w *Want) bool { return w.Awaited() && !w.NotYet() }) {
-		return nil
+	if l == nil {
+		return nil, false
 	}
-	return ws.Refused(l)
+	headers, only = ws.Refused(l), true
+	for _, w := range ws.Of(l) {
+		if w.Deferred {
+			headers = append(headers, w.Header)
+		}
+		only = only && (!w.Awaited() || w.NotYet() && ws.node.Now()-w.Noted >= local.LateAfter)
+	}
+	return slices.DeleteFunc(headers, func(h *block.Header) bool { return h.Seq < l.Base || ws.node.Store.Has(h) }), only
 }

@@ -296,7 +296,7 @@ func (tr *Tracker) reviewInformed() {
 }
 
 // reviewNamed marks the rows that have named something which the node has yet to save. It reports whether
-// the node waits for any block that was published before the start, and whether the cause is its own disk or limits.
+// the node waits for any block that was published before the start, and whether the cause is its own disk, limits or judge.
 func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 	s := tr.start
 	clear(s.unmet)
@@ -318,7 +318,7 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 				s.unmet[cl.Row] = true
 				s.open += local.One(!s.givesUpOn(cl.Row, tr.node.Now()))
 				limited := tr.limiter.Refusing(l, limits.OverShare) || own && tr.limiter.Refusing(l, limits.OverRate)
-				waitsForRoom = waitsForRoom || limited || tr.bases.Withholds(l, cl)
+				waitsForRoom = waitsForRoom || limited || cl.Judging || tr.bases.Withholds(l, cl)
 			default:
 				waits = waits || !greedy && !s.givesUpOn(cl.Row, tr.node.Now()) && tr.heads.UnlistedNews(l, cl)
 			}
@@ -337,6 +337,8 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 				if tr.getsOwnTime(w) {
 					s.watchdog.allow(w.Ref, w.Noted)
 				}
+				unjudged := w.Pending && tr.wants.Lags(w) && tr.node.Now()-w.Noted > longArrival // so no holder has been asked
+				waitsForRoom = waitsForRoom || unjudged
 			}
 			waitsForRoom = waitsForRoom || w.Whole() && tr.covers(&s.watchdog, w)
 		}

@@ -221,7 +221,7 @@ func TestADeferredVersionThatOnePeerHoldsLeavesANodeAtACheckpointReady(t *testin
 
 func TestAStartWaitsForItsJudgeThoughThoseThatLackTheBlockAreAQuorum(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 8, 1)
+	w := newWorld(t, 9, 1)
 	for _, n := range w.nodes[4:] {
 		n.kill()
 	}

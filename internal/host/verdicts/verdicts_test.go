@@ -87,8 +87,12 @@ func TestAJudgeThatHangsTakesBoundedMemory(t *testing.T) {
 			if got := slices.Min(ask(q, round*1000, 1000)); got < judge.NotYet {
 				t.Fatalf("got the verdict %v", got)
 			}
-			if time.Sleep(50 * time.Millisecond); len(q.waiting) > maxQueued || len(q.known) > 5*maxQueued {
-				t.Fatalf("%d items wait, and %d are known", len(q.waiting), len(q.known))
+			time.Sleep(50 * time.Millisecond)
+			q.mu.Lock()
+			waiting, known := len(q.waiting), len(q.known)
+			q.mu.Unlock()
+			if waiting > maxQueued || known > 5*maxQueued {
+				t.Fatalf("%d items wait, and %d are known", waiting, known)
 			}
 		}
 		if int(calls.Load()) != q.Parallel || q.Fault() == nil || ask(q, 0, 1)[0] != judge.NotYet {

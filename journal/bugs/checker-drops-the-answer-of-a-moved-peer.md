@@ -12,7 +12,7 @@ It judged all answers by whom the file's addresses led to when the start ended.
 
 ## Fix
 
-A quorum also counts if it was complete under an earlier reading of the memory, while that held. The product did not change.
+An answer counts if the file led to its peer when it came. The product did not change.
 
 ## Test
 

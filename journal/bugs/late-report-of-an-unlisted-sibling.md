@@ -8,16 +8,20 @@ A node's only peer returned with a sibling by a producer that the node did not l
 
 ## Cause
 
-A head does not say since when a sibling is held. The 7 s were counted from the first answer, so the time lost with the Digests before it was not.
+Four Digests in a row went unanswered just as the decision was due. With no current answer a block's age decides, and that of an unlisted producer has none.
 
 ## Fix
 
-They count from when that exchange began.
+The last answers decide then.
 
 ## Test
 
-`TestSchedulesOfFewNodesThatWereOnceReadyAndBehind`.
+`TestSchedulesOfFewNodesThatWereOnceReadyAndBehind`, with `-long`.
 
 ## Cost
 
-A node that will not fetch such a block can say so a little earlier.
+None known.
+
+## Other options, and what is left
+
+The first guess was that the peer's first answer came late. Counting the 7 s from its question changed nothing, and was undone.

@@ -12,7 +12,7 @@ Such addresses were not kept, for fear that they would crowd out dialable ones. 
 
 ## Fix
 
-They are kept while there is room, and are the first to go. With under eight contacts that answer, a node is deserted if as many are silent.
+They are taken while the node has under eight addresses, and are the first to go. With under eight contacts that answer, a node is deserted if as many are silent.
 
 ## Test
 
@@ -20,7 +20,7 @@ They are kept while there is room, and are the first to go. With under eight con
 
 ## Cost
 
-In a small network a deserted node sends its two Hellos a round to more addresses, still 128 at most.
+In a small network a deserted node sends its two Hellos a round to up to eight more addresses. Keeping up to 128 was tried first. It moved the timing of 17790fb, with 29 nodes, into a known fault, and most such calls are in vain.
 
 ## Other options, and what is left
 

@@ -50,14 +50,6 @@ func (c *checker) wakingUntil(n *node, by time.Duration) *waking {
 	memory := n.Remembered(by + c.record.Tolerance)
 	c.traceAddresses(w, memory)
 	w.quorum = c.quorumTime(w, memory)
-	// An address of the peers file may have led to a node that has moved since it answered.
-	for i := 1; i < len(n.Memories); i++ {
-		if until := n.Memories[i].At; c.during(w, until) {
-			if at := c.quorumTime(w, n.Memories[i-1]); at < until {
-				w.quorum = min(w.quorum, at)
-			}
-		}
-	}
 	return w
 }
 
@@ -143,7 +135,8 @@ func (c *checker) quorumTime(w *waking, memory record.Memory) time.Duration {
 		} else if e.Ready {
 			ready[place{node: e.From}] = true
 		}
-		if slices.Contains(rule.Members, e.From) {
+		filed := len(memory.Store) == 0 && slices.Contains(w.n.Remembered(e.At).File, e.From) // it may have moved since
+		if filed || slices.Contains(rule.Members, e.From) {
 			members[e.From] = true
 		}
 		if rule.Met(len(ready), len(members), 1) {

@@ -106,3 +106,9 @@ func (tb *Table) MayBeOverdue(l *logs.Log, cl *Claim) bool {
 	unmet := l.LacksLongHeld(&cl.Head) && !tb.wants.Surveyed(l, cl.Counted) && cl.Settled <= cl.target || tb.logs.ShowsSibling(l, &cl.Head)
 	return tb.Overdue(l, cl) || cl.Open && !cl.Expired() && unmet
 }
+
+// UnlistedLags returns the lags on unlisted producers by the peers' last answers, current or not.
+func (tb *Table) UnlistedLags() []Lag {
+	all, _ := tb.Lags(local.OverHalf, (*Row).HasSay, func(*logs.Log, *Claim) bool { return false })
+	return all
+}

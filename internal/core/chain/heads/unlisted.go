@@ -18,7 +18,7 @@ type unlisted []*stranger
 type stranger struct {
 	name         wire.Producer
 	key          ident.Key // zero until a genuine header has shown it
-	since, heard env.Time  // when the exchange began that brought its first report, and its latest report
+	since, heard env.Time  // its first report and its latest
 	reports      []report
 }
 
@@ -47,7 +47,7 @@ func (tb *Table) noteUnlisted(r *Row, h wire.Head) {
 		return
 	}
 	if s == nil {
-		if s = (&stranger{name: h.Producer, since: r.Began}); own != nil {
+		if s = (&stranger{name: h.Producer, since: r.Heard}); own != nil {
 			s.key = own.Key
 		}
 		tb.unlisted = append(tb.unlisted, s)

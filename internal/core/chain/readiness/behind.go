@@ -186,6 +186,8 @@ func (tr *Tracker) reviewLapse() {
 		lapse = Behind
 	case !answered && tr.disabling(tr.lagsByAge(local.SettleTime+local.PollTime)): // no poll has ended in time, so the age decides
 		lapse = Behind
+	case !answered && suspected && now-tr.suspected >= local.PollTime && tr.disabling(tr.heads.UnlistedLags()): // those have no age
+		lapse = Behind
 	}
 	if lapse != "" {
 		tr.noteUnready(lapse)

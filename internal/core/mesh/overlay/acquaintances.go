@@ -40,9 +40,10 @@ func (a *acquaintances) add(addr netip.AddrPort) {
 	}
 }
 
-// addIfRoom is add for a node that is said to be behind NAT, and may only lack proof that it is not. It is the first to go.
-func (a *acquaintances) addIfRoom(addr netip.AddrPort) {
-	if len(a.addrs) < maxAcquaintances && !slices.Contains(a.addrs, addr) {
+// addIfFew is add for a node that is said to be behind NAT, and may only lack proof that it is not.
+// That chance is worth a call only if few others are known, and it is the first to go.
+func (a *acquaintances) addIfFew(addr netip.AddrPort) {
+	if len(a.addrs) < fewPeers && !slices.Contains(a.addrs, addr) {
 		a.addrs = slices.Insert(a.addrs, 0, addr)
 	}
 }

@@ -83,7 +83,7 @@ func TestPunchableNodesCrowdOutNoDialableAcquaintance(t *testing.T) {
 		if addr := netip.AddrPortFrom(netip.IPv6Loopback(), port); port%4 == 0 {
 			a.add(addr)
 		} else {
-			a.addIfRoom(addr)
+			a.addIfFew(addr)
 		}
 	}
 	if slices.ContainsFunc(a.addrs, func(addr netip.AddrPort) bool { return addr.Port()%4 != 0 }) || len(a.addrs) != maxAcquaintances {

@@ -43,7 +43,7 @@ func (o *Overlay) onReachChanged() {
 
 func (o *Overlay) onFound(addr netip.AddrPort, punchable bool) {
 	if punchable {
-		o.dialer.acquaintances.addIfRoom(addr)
+		o.dialer.acquaintances.addIfFew(addr)
 	} else {
 		o.dialer.acquaintances.add(addr)
 	}

@@ -1,6 +1,6 @@
 # A second reading of changed tests
 
-The reviewer is a model that wrote none of these changes. It read every line that has left a test, a fixture, the lab's checker, the audit or the clients' record since `f7e2ce67`,
+The reviewer is a model that wrote none of these changes. It read every line that has left a test, a fixture, the lab's checker, the audit or the clients' record from `f7e2ce67` to `a653a851`,
 also in tests that were added and then changed. It then judged 23 older loosenings again, most of which [an earlier page](changed-tests.md) had left as they were.
 *Run* marks what it also ran. The other verdicts come from reading.
 
@@ -10,7 +10,7 @@ The old checker was wrong, and the product was right. Number 4 has two versions,
 So no copy is left, and the pending block 5 names that version. The producer fetches the first version at 54.3 s, and calls number 4 lost from 55.4 s. To confirm block 5 would have hidden the loss.
 
 The new branch of `false_loss` stays. But it had no test, and it was too wide: a producer could ask for one replacement after another, since the lost version stays lost.
-Now a held replacement ends the excuse. `TestBesideAHeldVersionOnlyAnUnreplacedPredecessorCanBeLost` has one story that passes and six that do not. *Run:* without any one of the branch's five conditions, a story fails.
+Now a held replacement ends the excuse. `TestBesideAHeldVersionOnlyAnUnreplacedPredecessorCanBeLost` has one story that passes and six that do not. *Run:* without any one of the branch's five conditions, a story fails. CI's 1,800 small schedules pass with it.
 
 ## Since `f7e2ce67`
 
@@ -19,7 +19,7 @@ Now a held replacement ends the excuse. `TestBesideAHeldVersionOnlyAnUnreplacedP
 | change | verdict |
 | --- | --- |
 | `TestANodeIsBehindInTimeWhenItsContactsMissedTheSameBlocks` did not change, but its slow disk now counts as hung. | That made the node unready by itself. A slow judge now holds the block back, and the reason must be "behind". *Run:* it fails without `longMissed`. The old test passes without the rule for hung disks, so no bug was hidden. |
-| The audit accepts `ambiguous` without `earlier` for any retry by ID. | The rule needs evidence of an earlier try. Now the node must have lost its store, or another must have been asked to sign for the key. Two stories hold that. |
+| The audit accepts `ambiguous` without `earlier` for any retry by ID. | The rule needs evidence of an earlier try. Now the node must have lost its store, or another must have been asked to sign for the key. Two stories hold that. *Run:* six of its small networks pass, with 1,008 such refusals of every kind. |
 | The new `TestAGrowingRunOfRejectedBlocksHoldsUpNeitherARunningNodeNorAStart` went from 5 s and 10 of the judge's delays to 15 s and 20. | *Run:* the first limit never held, and is no promise. The second was far too wide for a start of 6.4 s. It is now 8 s and 10 delays, or 20 for a node that remembers no rejection. |
 | 35044a, 72000645f and 72000930f left the open schedules, and were in no test. | They pass by timing. They are in `TestSchedulesThatPassOnlyByTimingAreAllInTime`. |
 
@@ -54,6 +54,8 @@ Now a held replacement ends the excuse. `TestBesideAHeldVersionOnlyAnUnreplacedP
 | The real lab no longer adds `missed` to its unread votes, and `load.watch` reads the node's clock. | Stricter. |
 | The new `TestFoldsChangeNoAnswer` went from 400 seeds to 40. | For time alone. *Run:* all 400 pass, in 71 s. |
 | Tests of votes that follow the 20 s of retention, of `Yield`, of the storm and of the pace; `vote_uncounted`, `undelivered`, the read-back and the clients' record | Read again. [The earlier verdicts](changed-tests.md#since-f7e2ce67) stand. |
+| The checker counts a peer of the peers file that moved after it answered (151300320a). | Right: it was a member when it answered, and as many answers are needed as before. A little looser if two nodes answer from one address in turn. It has no story. |
+| `TestAStandbyNumbersABlockAboveRejectedOnes` adds a replacement and retries, and `TestAJudgeThatHangsTakesBoundedMemory` takes a lock. | Stricter, and the same limits. |
 | Ports, renamed calls, changed types and messages of failure | No limit changed. |
 
 ## Older loosenings

@@ -115,7 +115,7 @@ func (n *Node) askAboutBlocks() func(*block.Header) Verdict {
 	})
 	return func(h *block.Header) Verdict {
 		verdict := queue.Ask([]block.Header{*h}, func(int) Block { return blockOf(h, nil) }, 0)[0]
-		if verdict == NotYet && queue.Fault() != nil {
+		if verdict == NotYet && !queue.Defers(*h) {
 			return judge.Pending // a start may do without a deferred block, but only on the judge's own word
 		}
 		return verdict

@@ -237,3 +237,13 @@ func TestAStartWaitsForItsJudgeThoughThoseThatLackTheBlockAreAQuorum(t *testing.
 		t.Error("it is ready without the block")
 	}
 }
+
+func TestARejectedVersionBesideADeferredOneHoldsUpNoStart(t *testing.T) {
+	t.Parallel()
+	w, n := deferredWorld(t, 1)
+	rejected := w.confirm(w.nodes[0].replace(2))
+	w.nodes[0].publish(100)
+	n.restart(nil)
+	n.Validate = func(h *block.Header) judge.Verdict { return max(deferLabel("bad")(h), rejectHeaders(rejected)(h)) }
+	w.until(15*time.Second, "it is ready", n.Ready)
+}

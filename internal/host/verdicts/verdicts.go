@@ -56,6 +56,7 @@ type Queue[K comparable, T any] struct {
 	// changed is closed, and replaced, whenever items are settled.
 	changed chan struct{}
 	swept   time.Time
+	heard   time.Time // the judge's last answer
 	faults  Faults
 	// sample is an item that the judge has answered, or else the first. probing says that probe runs.
 	sample  *T
@@ -65,11 +66,12 @@ type Queue[K comparable, T any] struct {
 
 // state is what is known of one item.
 type state struct {
-	verdict judge.Verdict // Pending until it is first settled
-	open    bool          // it waits for a call, or is in one
-	asked   time.Time     // by the core, last
-	since   time.Time     // when it was last opened or settled
-	pause   time.Duration // after a NotYet
+	verdict  judge.Verdict // Pending until it is first settled
+	answered bool          // the judge itself has, at some time
+	open     bool          // it waits for a call, or is in one
+	asked    time.Time     // by the core, last
+	since    time.Time     // when it was last opened or settled
+	pause    time.Duration // after a NotYet
 }
 
 type request[T any] struct {
@@ -117,6 +119,14 @@ func (q *Queue[K, T]) Ask(keys []K, item func(i int) T, patience time.Duration) 
 		verdicts[i] = q.collect(key, now)
 	}
 	return verdicts
+}
+
+// Defers reports whether an item's NotYet is the judge's own word, and the judge still answers, if only some calls.
+func (q *Queue[K, T]) Defers(key K) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	s := q.known[key]
+	return s != nil && s.answered && time.Since(q.heard) <= 2*Timeout
 }
 
 // Fault returns why the judge has lately left an item without a verdict, or nil.
@@ -234,6 +244,7 @@ func (q *Queue[K, T]) settle(batch []request[T], verdicts []judge.Verdict, err e
 		if err != nil {
 			r.verdict, r.pause = judge.NotYet, failedPause
 		} else {
+			r.answered, q.heard = true, now
 			r.verdict, r.pause = verdicts[i], min(max(firstPause, 2*r.pause), q.LongestPause)
 		}
 	}

@@ -147,7 +147,7 @@ func (ws *Wants) OnlyDeferred(l *logs.Log, last uint64, since env.Time) (long bo
 		switch {
 		case w.Header.Seq > last:
 			return long
-		case !w.Owed():
+		case !w.Owed() || ws.Yields(w):
 		case !w.NotYet():
 			return false
 		case w.Noted <= since:

@@ -63,12 +63,12 @@ func (ws *Wants) Lags(w *Want) bool {
 
 // savable reports whether the age is settled that the block is to be saved with, and its turn has come.
 func (ws *Wants) savable(w *Want) bool {
-	return (w.doubt == nil || w.Noted-w.Born <= minorAge) && !ws.yields(w)
+	return (w.doubt == nil || w.Noted-w.Born <= minorAge) && !ws.Yields(w)
 }
 
-// yields reports whether a rejected block waits for an accepted version of its number that is being served.
+// Yields reports whether a rejected block waits for an accepted version of its number that is being served.
 // Streams deliver a number's first version as its block, and that should be the accepted one.
-func (ws *Wants) yields(w *Want) bool {
+func (ws *Wants) Yields(w *Want) bool {
 	if !w.rejected {
 		return false
 	}

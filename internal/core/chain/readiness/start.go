@@ -384,7 +384,7 @@ func (tr *Tracker) onlyDeferred(l *logs.Log, cl *heads.Claim) bool {
 // spares reports whether the start does without a block for its producer's sake.
 func (tr *Tracker) spares(w *intake.Want) bool {
 	spared := tr.start.spared
-	return w.Log == spared.log && (!spared.deferred || w.Deferred) || tr.limiter.Greedy(w.Log)
+	return w.Log == spared.log && (!spared.deferred || w.Deferred || tr.wants.Yields(w)) || tr.limiter.Greedy(w.Log)
 }
 
 // getsOwnTime reports whether a block gets a wait for service from its header on. A stream of new headers

@@ -24,3 +24,8 @@ Comparing the file's size would save that read, but a segment that is copied whi
 ## Cost
 
 A start reads one record of each segment. Compaction no longer merges small segments. The format is unchanged.
+
+## A lead that did not reproduce
+
+A crash between the rename and the new table leaves a segment that looks cut short, if only its last blocks were dropped. `TestAPowerCutInACompactionThatDropsOnlyTheLastBlocksIsNoDamage` met a short or missing segment at 54 starts,
+and none reported damage: the bases are written first, and an absent block below a base is not counted.

@@ -12,10 +12,11 @@ Only `SetMembers` made former keys. Of a key in no list the node took nothing.
 
 ## Fix
 
-However a key leaves the lists, it is a former one. At a start that holds for each key of which the store has a header.
-That alone missed a node that had been down since before the key's first block. So the file `listed` keeps the network file's producers, and the times of recent removals.
+However a key leaves the lists, it is a former one. At first a start took each key of which the store had a header, which [never ended](deleted-key-publishes-hours-later.md).
+It also missed a node that had been down since before the key's first block. So the file `listed` keeps the network file's producers, and the times of recent removals.
 
 A node that never listed the key still takes none of its blocks: on peers' word alone, they could bring in any key. It needs `[[retired]]` or `former`.
+`TestAJoinerThatNeverListedADeletedKeyTakesItsBlocks` is expected to fail.
 
 ## Test
 

@@ -12,7 +12,7 @@ The store divided the room only while several producers were listed, and a retir
 
 ## Fix
 
-Former and retired keys [have shares](../disk-shares.md) too. The first version counted only those that held blocks. The first of two retired keys then took half, and the producer was left 15 blocks of its 20. Every retired key counts now.
+Former and retired keys [have shares](../disk-shares.md) too. The first version counted only those that held blocks. The first of two retired keys then took half, and the producer was left 15 blocks of its 20. Counting every retired entry [stranded blocks](key-change-strands-returner.md), so closed keys are now bounded together.
 
 ## Test
 
@@ -20,4 +20,4 @@ Former and retired keys [have shares](../disk-shares.md) too. The first version 
 
 ## Cost
 
-Beside one producer and an old retired entry, a second retired key gets a third of the room on a node that catches up, though it had half while it was listed.
+Beside one producer, a retired key gets half of the room on a node that joins.

@@ -78,3 +78,27 @@ func TestAPowerCutAtAnyStepOfACompactionLosesNothing(t *testing.T) {
 		}
 	}
 }
+
+// What is left of the segment then looks like the old one, cut short.
+func TestAPowerCutInACompactionThatDropsOnlyTheLastBlocksIsNoDamage(t *testing.T) {
+	for step := range 100 {
+		disk, opts := memfs.New(), st.Options()
+		opts.Limit = 50_000
+		s, err := store.Open(disk, opts)
+		st.Must(t, err)
+		var staying []store.Item
+		for i := range 6 {
+			staying = append(staying, next(s, keyOf(1), 1000))
+			st.Save(t, s, 0, staying[i], next(s, keyOf(0), 6000))
+		}
+		disk.CutPowerAfter(step)
+		expireFirstKey(s, 2, 0)
+		for seed := range uint64(4) {
+			s = st.Open(t, disk.AfterPowerLoss(rand.New(rand.NewPCG(seed, 0))))
+			wantHeld(t, s, staying...)
+			if stats := s.Stats(); stats.DamagedBlocks > 0 || stats.DamagedFiles > 0 {
+				t.Fatalf("after step %d: %+v", step, stats)
+			}
+		}
+	}
+}

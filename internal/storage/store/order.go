@@ -58,14 +58,19 @@ func (x *index) beginRun(wall time.Time) {
 		}
 	}
 	reach := x.window
-	if len(x.runs) > 0 && x.runs[len(x.runs)-1].Window > 0 {
+	if len(x.runs) > 0 {
 		last := x.runs[len(x.runs)-1]
-		down := max(0, min(wall.Sub(last.Wall), blocklog.MaxAge)-(x.clock-last.Clock))
-		reach = min(reach, min(last.Window, last.Reach+x.clock-last.Clock)+down)
+		x.lastStop = max(0, min(wall.Sub(last.Wall), blocklog.MaxAge)-(x.clock-last.Clock))
+		if last.Window > 0 {
+			reach = min(reach, min(last.Window, last.Reach+x.clock-last.Clock)+x.lastStop)
+		}
 	}
 	x.runs = env.AppendLatest(kept, maxRuns, run{x.clock, wall.UTC(), x.window, reach})
 	x.runUnwritten = true
 }
+
+// LastStop returns for how long the store was closed before this run, by the wall clock, or zero if it cannot tell.
+func (s *Store) LastStop() time.Duration { return s.index.lastStop }
 
 // downtime returns how long the store was closed before a reading of its clock.
 func (x *index) downtime(clock time.Duration) (total time.Duration) {

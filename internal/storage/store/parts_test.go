@@ -72,7 +72,7 @@ func TestWhatFormerKeysAddSharesOnePoolAcrossRestarts(t *testing.T) {
 		st.Must(t, s.Close())
 		s = roomFor60(t, disk)
 	}
-	wantEqual(t, "the producer's blocks", taken(s, st.Bob), 30)
+	wantEqual(t, "the producer's blocks", taken(s, st.Bob), 53)
 }
 
 func TestEachOfFourKeysCanFillItsPart(t *testing.T) {
@@ -83,5 +83,57 @@ func TestEachOfFourKeysCanFillItsPart(t *testing.T) {
 		if got := taken(s, keyOf(i)); got < 15 {
 			t.Errorf("a key saved %d of its 15 blocks", got)
 		}
+	}
+}
+
+func TestReplacingAGreedyKeyLeavesTheOtherItsPart(t *testing.T) {
+	s := roomFor60(t, memfs.New())
+	s.SetProducers(2, everyKey)
+	st.Save(t, s, 0, next(s, st.Bob, 100_000))
+	taken(s, st.Alice)
+	s.SetProducers(2, func(key ident.Key) bool { return key != st.Alice })
+	wantEqual(t, "the further blocks of the key that stayed", taken(s, st.Bob), 22)
+	wantEqual(t, "the new key's blocks", taken(s, keyOf(0)), 7)
+}
+
+func TestTheOnlyProducersHistoryStillFitsAfterACrashAndItsRemoval(t *testing.T) {
+	for _, before := range []int{1, 10} {
+		disk := memfs.New()
+		s := roomFor60(t, disk)
+		s.SetProducers(1, everyKey)
+		for range before {
+			st.Save(t, s, 0, next(s, st.Alice, 100_000))
+		}
+		if before == 1 {
+			st.Must(t, s.Prune(time.Second))
+		}
+		s = roomFor60(t, disk.Clone())
+		s.SetProducers(1, onlyBob, st.Alice)
+		wantEqual(t, "the old key's blocks", before+taken(s, st.Alice), 53)
+	}
+}
+
+func TestRetiredKeysWithoutBlocksTakeNoPart(t *testing.T) {
+	s := roomFor60(t, memfs.New())
+	s.SetProducers(1, onlyBob, st.Alice, keyOf(0), keyOf(1))
+	wantEqual(t, "a retired key's blocks", taken(s, st.Alice), 30)
+}
+
+// No rule can also take late blocks and drop none: see journal/disk-shares.md.
+func TestLateBlocksTakeNothingFromTheOnlyProducer(t *testing.T) {
+	knownbug.Expect(t, "the producer's blocks")
+	s := roomFor60(t, memfs.New())
+	s.SetProducers(1, onlyBob)
+	st.Must(t, s.SetRemovals(store.Removal{Producer: st.Alice, Deadline: store.DefaultWindow, Ceiling: 1000}))
+	taken(s, st.Alice)
+	wantEqual(t, "the producer's blocks", taken(s, st.Bob), 60)
+}
+
+func TestAJoinerTakesARetiredHistoryOfOverHalfItsRoom(t *testing.T) {
+	knownbug.Expect(t, "of its 35 blocks")
+	s := roomFor60(t, memfs.New())
+	s.SetProducers(1, onlyBob, st.Alice)
+	if got := taken(s, st.Alice); got < 35 {
+		t.Errorf("the retired key saved %d of its 35 blocks", got)
 	}
 }

@@ -30,6 +30,8 @@ A silence that begins amid a burst limits the downlink (`bandwidth/guard.go`). P
 
 ## What is left
 
+On the final code, with busy cores, the tester's case held in 2 runs of 3. In the other, all blocks came, but two took up to 14.9 s. That run is not traced.
+
 The node learns the guard's size only by tripping it, two or three times, and again after five minutes. Two trips in a row lose votes, and so does one long one. `TestAGuardThatBarsForLongerThanTheWindowLosesNoVotes` is expected to fail for that.
 
 ## Cost

@@ -140,6 +140,7 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 			cases[table+kind+"_pps"] = varies(text, "_pps = 30", "_pps = 300")
 			cases[table+kind+"_burst"] = varies(text, "_burst = 7", "_burst = 70")
 		}
+		cases[table+"policer_bar_ms"] = varies(limited("policer_pps = 30, policer_burst = 7, policer_bar_ms = 0"), "bar_ms = 0", "bar_ms = 200")
 		bucket := limited("bucket_mbit = 1, bucket_bytes = 2000, bucket_drops = false")
 		cases[table+"bucket_mbit"] = varies(bucket, "bucket_mbit = 1", "bucket_mbit = 2")
 		cases[table+"bucket_bytes"] = varies(bucket, "bucket_bytes = 2000", "bucket_bytes = 20000")

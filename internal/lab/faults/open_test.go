@@ -31,6 +31,10 @@ var openSchedules = map[string]check.Kind{
 	"61000320f": check.Slow,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"77102800": check.Slow,
+	// A producer behind NAT is cut off with one reachable node. The other receipts would all come through that relay, and so do not count.
+	"59100688":  check.Slow,
+	"59101367":  check.Slow,
+	"59300037f": check.Slow,
 	// A key moves away from a node with a slow disk. The drafts left there wait until that node has saved all that the other signs.
 	"67287": check.Slow,
 	// A partition has just cut off the producer and two relays. They push to the members beyond it before they can tell.

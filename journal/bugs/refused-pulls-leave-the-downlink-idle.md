@@ -24,3 +24,5 @@ Seed 90417 at 500 nodes now keeps all five promises. Just before the fix it had 
 
 **Left.** The first shred comes 1.5 to 2 s after the heal: about 0.6 s to meet the other side, a wait for the next poll of heads, and three round trips of 0.25 s.
 So a backlog that needs the link for over 8 s [can still be late](no-margin-for-far-joiners.md). To ask a lost peer for its heads as soon as it is found should gain about half a second, and was not tried.
+
+**Failed attempt.** At first refused live requests gave their time back too. Under overload (seed 2) the slowest block then took 4.9 s, and 3.2 s without that. The figures above are from that first form.

@@ -87,3 +87,8 @@ Now a held replacement ends the excuse. `TestBesideAHeldVersionOnlyAnUnreplacedP
 | 21 | Doubt about "most peers" favours the node. | Looser than the promise, and left so. The record cannot tell who would have answered, so a stricter rule would blame sound nodes. The chain's tests hold a bare majority to 10 s. |
 | 22 | A bare ref binds only if its sender could be asked. | Right: a ref shows neither key nor number. |
 | 23 | Three tests of validators as replicas became one. | **Restored.** `TestValidatorsCountAsReplicas` has all three scenes. |
+
+## Changed afterwards, with no second reader
+
+- Seed 1882 went back to the open schedules, as its test says that it must. It had passed only by timing, and again has too much upload for a block after all nodes restart.
+- `TestLargeStreamedBlocksDoNotMakeAPlainOneLate` passed on its one seed. Two of six still fail, so its mark now covers seeds 1 to 4.

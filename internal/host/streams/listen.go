@@ -52,7 +52,7 @@ func (h *Host) startAccepting() error {
 		return err
 	}
 	settings := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		return h.tlsFor(append(h.services(), noService)...), nil
+		return h.tlsFor(slices.Concat(h.services(), h.config.Expected, []string{noService})...), nil
 	}}
 	callers, err := h.transport.Listen(settings, h.quicFor(MaxStreams))
 	if err != nil {
@@ -67,13 +67,11 @@ func (h *Host) startAccepting() error {
 	return nil
 }
 
-// services returns those that have a listener or are expected.
+// services returns those that have a listener.
 func (h *Host) services() []string {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	names := slices.AppendSeq(slices.Clone(h.config.Expected), maps.Keys(h.listeners))
-	slices.Sort(names)
-	return slices.Compact(names)
+	return slices.Sorted(maps.Keys(h.listeners))
 }
 
 // refusal is what the caller of a service is told while that has no listener.

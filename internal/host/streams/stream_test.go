@@ -187,3 +187,16 @@ func TestAStreamThatThePeerHasForgottenFailsOnceTheSessionIsRenewed(t *testing.T
 		})
 	}
 }
+
+func TestAnExpectedServiceIsNotAnnouncedOnceItsListenerHasClosed(t *testing.T) {
+	pair(t, func(t *testing.T, _, b *node) {
+		var announced []string
+		b.config.Expected, b.config.Offer = []string{"soon"}, func(services []string) { announced = services }
+		l, err := b.Listen("soon")
+		must(t, err)
+		before := len(announced)
+		if must(t, l.Close()); before != 1 || len(announced) > 0 {
+			t.Errorf("%d services were announced, and now %v", before, announced)
+		}
+	})
+}

@@ -39,6 +39,8 @@ var openSchedules = map[string]check.Kind{
 	"67287": check.Slow,
 	// A partition has just cut off the producer and two relays. They push to the members beyond it before they can tell.
 	"142001459f": check.Flood,
+	// All nodes have just restarted, and a few relays send every copy.
+	"1882": check.Flood,
 }
 
 func TestSchedulesThatAreStillOpen(t *testing.T) {

@@ -2,12 +2,12 @@ package faults_test
 
 import (
 	"maps"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
@@ -27,10 +27,11 @@ func init() {
 // The first block comes too soon after the start to have hints.
 func TestLargeStreamedBlocksDoNotMakeAPlainOneLate(t *testing.T) {
 	onlyIfLong(t)
-	knownbug.Expect(t, `on "dsl" lacked block`)
-	s := must(scenario.Load("../../../scenarios/streamed.toml"))
-	s.Seed, s.Nodes, s.Votes.Rate = 1, 300, 0
-	s.Blocks.Size = scenario.Sizes{Min: 12_000_000, Max: 12_000_000}
-	s.Warmup.Duration, s.Duration.Duration = 6*time.Second, 15*time.Second
-	keeps(t, run(t, &faults.Trial{Plan: must(plan.New(s))}), check.Promises)
+	someFail(t, []string{"1", "2", "3", "4"}, isSlow, func(t *testing.T, seed string) []check.Violation {
+		s := must(scenario.Load("../../../scenarios/streamed.toml"))
+		s.Seed, s.Nodes, s.Votes.Rate = must(strconv.ParseUint(seed, 10, 64)), 300, 0
+		s.Blocks.Size = scenario.Sizes{Min: 12_000_000, Max: 12_000_000}
+		s.Warmup.Duration, s.Duration.Duration = 6*time.Second, 15*time.Second
+		return counted(run(t, &faults.Trial{Plan: must(plan.New(s))}))
+	})
 }

@@ -57,15 +57,14 @@ func (n *Node) historyBegins() time.Time {
 	return base.Header.Time
 }
 
-// recallCommitted stands in for the mempool's cache, which a restart empties. Like that, it leaves out transactions that failed.
+// recallCommitted stands in for the mempool's cache, which a restart empties.
 func (n *Node) recallCommitted(states state.Store) {
 	blocks, since := n.comet.BlockStore(), time.Now().Add(-topicMemory)
 	for block := blocks.LoadBlock(blocks.Height()); block != nil; block = blocks.LoadBlock(block.Height - 1) {
 		executed, _ := states.LoadFinalizeBlockResponse(block.Height) // a node may be set to discard them
 		for i, tx := range block.Txs {
-			if results := executed.GetTxResults(); i >= len(results) || results[i].IsOK() {
-				n.committed.Store(tx.Key(), nil)
-			}
+			results := executed.GetTxResults()
+			n.committed.LoadOrStore(tx.Key(), i >= len(results) || results[i].IsOK())
 		}
 		if block.Time.Before(since) {
 			return
@@ -73,9 +72,11 @@ func (n *Node) recallCommitted(states state.Store) {
 	}
 }
 
-func (n *Node) wasCommitted(tx []byte) bool {
-	_, found := n.committed.Load(types.Tx(tx).Key())
-	return found
+// hasSucceeded is for transactions from peers. One that has failed in its block may have been sent again on purpose.
+func (n *Node) hasSucceeded(tx []byte) bool {
+	outcome, _ := n.committed.Load(types.Tx(tx).Key())
+	succeeded, _ := outcome.(bool)
+	return succeeded
 }
 
 // judgeTransactions puts transactions in the mempool, and lets those travel on that the application takes.
@@ -86,7 +87,7 @@ func (n *Node) judgeTransactions(ctx context.Context, batch []larkcast.Message) 
 	}
 	results := make(chan result, len(batch))
 	for i, m := range batch {
-		if n.wasCommitted(m.Data) {
+		if _, found := n.committed.Load(types.Tx(m.Data).Key()); found {
 			results <- result{i, larkcast.Reject}
 			continue
 		}

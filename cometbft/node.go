@@ -75,7 +75,7 @@ type Node struct {
 	metrics   *p2p.Metrics
 	databases []dbm.DB
 	servers   []larkcast.Key // of state sync
-	committed sync.Map       // the keys of the transactions that were committed shortly before the start
+	committed sync.Map       // by key, whether each transaction of the blocks just before the start has succeeded
 
 	ctx     context.Context
 	fail    context.CancelCauseFunc

@@ -55,20 +55,24 @@ func TestABacklogOfLargeAndSmallTransactionsIsCommittedInOrder(t *testing.T) {
 }
 
 func TestTheTopicBringsNoCommittedTransactionBackAfterARestart(t *testing.T) {
+	postAroundARestart(t, "first")
+}
+
+func postAroundARestart(t *testing.T, first string) {
 	c := planChain(t, 3, testnet.Plan{Validators: 1})
 	c.start(0, 1)
 	c.await(1, 2, nil)
 	wallet := c.plain(2)
 	_, err := wallet.Subscribe(cometbft.Topic, larkcast.TopicConfig{}) // so that it offers its posts to each new link
 	must(t, err)
-	must(t, wallet.Post(c.ctx, cometbft.Topic, []byte("first=1")))
-	c.awaitValue(1, "first", "1")
+	must(t, wallet.Post(c.ctx, cometbft.Topic, []byte(first+"=1")))
+	c.awaitValue(1, first, "1")
 	must(t, c.nodes.Stop())
 	c.start(0, 1)
 	c.await(1, 2, nil)
 	must(t, wallet.Post(c.ctx, cometbft.Topic, []byte("second=2")))
 	c.awaitValue(1, "second", "2")
-	if got := c.committed(1); !slices.Equal(got, []string{"first", "second"}) {
+	if got := c.committed(1); !slices.Equal(got, []string{first, "second"}) {
 		t.Errorf("the chain has %v", got)
 	}
 }
@@ -103,4 +107,8 @@ func TestAPeerBringsNoCommittedTransactionBackAfterARestart(t *testing.T) {
 	if got := c.committed(0); !slices.Equal(got, []string{"first", "second"}) {
 		t.Errorf("the chain has %v", got)
 	}
+}
+
+func TestTheTopicBringsNoFailedTransactionBackAfterARestart(t *testing.T) {
+	postAroundARestart(t, "validator/nobody")
 }

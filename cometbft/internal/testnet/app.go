@@ -25,7 +25,7 @@ const (
 )
 
 // app is a key-value store with snapshots and vote extensions. A transaction is KEY=VALUE in UTF-8, or ballast.
-// "validator/HEX=POWER" also changes a validator, whoever sends it. CometBFT makes one call at a time.
+// "validator/HEX=POWER" also changes a validator, whoever sends it, or fails in its block. CometBFT makes one call at a time.
 type app struct {
 	abci.BaseApplication
 	Settings
@@ -129,6 +129,8 @@ func (a *app) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*a
 		var power uint16
 		if _, err := fmt.Sscanf(string(tx), "validator/%x=%d", &validator, &power); err == nil && len(validator) == ed25519.PubKeySize {
 			result.ValidatorUpdates = append(result.ValidatorUpdates, abci.Ed25519ValidatorUpdate(validator, int64(power)))
+		} else if bytes.HasPrefix(tx, []byte("validator/")) {
+			result.TxResults[len(result.TxResults)-1].Code = 1
 		}
 	}
 	a.state.Height = r.Height

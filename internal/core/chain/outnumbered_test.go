@@ -91,3 +91,25 @@ func TestAKeyThatLosesItsDiskInAPartitionSignsNoNumberAgain(t *testing.T) {
 		t.Errorf("number %d is signed again", first.Seq)
 	}
 }
+
+func TestVisitorsThatHaveLeftKeepNoRestartUnready(t *testing.T) {
+	knownbug.Expect(t, "the restarted node is not ready")
+	w := idleWorld(t, 11, 1)
+	members, visitors := w.nodes[:5], w.nodes[5:]
+	for _, group := range [][]*node{members, visitors} {
+		for _, n := range group {
+			n.start()
+		}
+		w.ready(group...)
+		w.run(15 * time.Second)
+	}
+	for _, n := range visitors {
+		n.kill()
+	}
+	w.run(20 * time.Second)
+	members[4].kill()
+	members[4].restart(nil)
+	if w.run(2 * time.Minute); !members[4].Ready() {
+		t.Errorf("the restarted node is not ready: %s", members[4].Why())
+	}
+}

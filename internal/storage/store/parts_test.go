@@ -137,3 +137,13 @@ func TestAJoinerTakesARetiredHistoryOfOverHalfItsRoom(t *testing.T) {
 		t.Errorf("the retired key saved %d of its 35 blocks", got)
 	}
 }
+
+func TestAnAddedKeyLeavesRoomForTheOthersEarlierBlocks(t *testing.T) {
+	knownbug.Expect(t, "of its 35 blocks")
+	s := roomFor60(t, memfs.New())
+	s.SetProducers(1, onlyBob)
+	s.SetProducers(2, func(ident.Key) bool { return true })
+	if got := taken(s, st.Bob); got < 35 {
+		t.Errorf("beside an idle key, the first saved %d of its 35 blocks", got)
+	}
+}

@@ -21,7 +21,7 @@ const Topic = "cometbft.txs.1"
 const topicMemory = 2 * time.Minute
 
 // takeTransactions subscribes once the node can tell what has been committed lately, which the topic may still offer.
-func (n *Node) takeTransactions() error {
+func (n *Node) takeTransactions(states state.Store) error {
 	if _, ok := n.comet.MempoolReactor().(*mempool.Reactor); !ok { // the application has a mempool of its own
 		return nil
 	}
@@ -33,6 +33,7 @@ func (n *Node) takeTransactions() error {
 	if !pause(n.ctx, time.Until(n.historyBegins().Add(topicMemory))) {
 		return nil
 	}
+	n.recallCommitted(states) // again, since the cache keeps none that failed in the blocks which it has caught up on
 	topic, err := n.lark.Subscribe(Topic, larkcast.TopicConfig{Judge: n.judgeTransactions})
 	if err != nil {
 		return err

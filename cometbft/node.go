@@ -216,7 +216,7 @@ func (n *Node) run(env *rpccore.Environment, in *inbox, limits *config.P2PConfig
 	}
 	in.start(n.consensus)
 	n.spawn(n.keepUp)
-	n.spawn(n.takeTransactions)
+	n.spawn(func() error { return n.takeTransactions(env.StateStore) })
 	return errors.Join(n.serveCatchUp(), n.serveLight(env), n.connectPeers(limits))
 }
 

@@ -55,24 +55,25 @@ func TestABacklogOfLargeAndSmallTransactionsIsCommittedInOrder(t *testing.T) {
 }
 
 func TestTheTopicBringsNoCommittedTransactionBackAfterARestart(t *testing.T) {
-	postAroundARestart(t, "first")
+	postAroundARestart(t, "first", 0, 1)
 }
 
-func postAroundARestart(t *testing.T, first string) {
+func postAroundARestart(t *testing.T, first string, nodes ...int) {
+	last := nodes[len(nodes)-1]
 	c := planChain(t, 3, testnet.Plan{Validators: 1})
-	c.start(0, 1)
-	c.await(1, 2, nil)
+	c.start(nodes...)
+	c.await(last, 2, nil)
 	wallet := c.plain(2)
 	_, err := wallet.Subscribe(cometbft.Topic, larkcast.TopicConfig{}) // so that it offers its posts to each new link
 	must(t, err)
 	must(t, wallet.Post(c.ctx, cometbft.Topic, []byte(first+"=1")))
-	c.awaitValue(1, first, "1")
+	c.awaitValue(last, first, "1")
 	must(t, c.nodes.Stop())
-	c.start(0, 1)
-	c.await(1, 2, nil)
+	c.start(nodes...)
+	c.await(last, 2, nil)
 	must(t, wallet.Post(c.ctx, cometbft.Topic, []byte("second=2")))
-	c.awaitValue(1, "second", "2")
-	if got := c.committed(1); !slices.Equal(got, []string{first, "second"}) {
+	c.awaitValue(last, "second", "2")
+	if got := c.committed(last); !slices.Equal(got, []string{first, "second"}) {
 		t.Errorf("the chain has %v", got)
 	}
 }
@@ -109,6 +110,7 @@ func TestAPeerBringsNoCommittedTransactionBackAfterARestart(t *testing.T) {
 	}
 }
 
+// The validator has no peer, since CometBFT's own reactor may bring a failed transaction back, with no restart.
 func TestTheTopicBringsNoFailedTransactionBackAfterARestart(t *testing.T) {
-	postAroundARestart(t, "validator/nobody")
+	postAroundARestart(t, "validator/nobody", 0)
 }

@@ -12,7 +12,7 @@ The [fix for two restarts](two-restarts-commit-posts-again.md) let failed transa
 
 ## Fix
 
-Only peers may bring one again.
+Only peers may bring one again. That alone left 20 repeats of 627, so the blocks are read once more after block sync.
 
 ## Test
 

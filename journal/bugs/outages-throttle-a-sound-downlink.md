@@ -1,7 +1,33 @@
-# Outages are taken for a guard against floods
+# Outages were taken for a guard against floods
 
-**Found by** the tester of an earlier fix, a model, on real processes. **Open:** no fix has been tried.
+**Found by** the tester of an earlier fix, a model, on real processes. No release had it.
 
-After two outages of 3.5 s that began during blocks, a gigabit downlink was held at 8 to 9 Mbit/s, and after more at 5. No block took over 10 s, and no vote was lost. `f7e2ce67` holds.
+## How it showed
 
-In `heedGuard`, a second trip sets a limit that cannot grow for five minutes. That rule stays, since without it a node behind a real guard gets few blocks at all.
+After two outages of 3.5 s that began during blocks, a gigabit downlink was held at 8 to 9 Mbit/s for five minutes, and after more at 5. Blocks took up to 2.4 s.
+
+## Cause
+
+Any second silence that began amid a burst set a limit that could not grow. The node ignored that whole blocks had passed at full speed in between, which no guard of that size allows.
+
+## Fix
+
+A limit lasts only 6 s if a clearly larger burst has passed since the last silence. Any limit is at least twice the load, so a wrong verdict slows no block below half of its interval.
+The limit that grew with use is deleted: [it tripped real guards again](udp-flood-guard.md#one-trip).
+
+## Test
+
+`TestOutagesAmidBlocksLeaveASoundDownlinkFast` failed without the fix. `TestOnlyABarAfterTheLargestBurstSetsALastingLimit` and `TestAGuardsLimitMakesRoomForTheLoad` hold the two rules.
+The tester's script holds with two outages and with eight.
+
+## Options that were not built
+
+| option | why not |
+| --- | --- |
+| Ask peers whether they heard the node meanwhile | An outage can be one-way, and a guard can bar both ways. |
+| No limit at all after what looks like an outage | A guard that has just been switched on would be tripped again by the missed blocks. Two bars in a row make them late. |
+
+## Cost
+
+An outage that begins in the last quarter of a block's arrival, or in a node's first block, still looks like a guard. It limits the downlink for a minute, in the first case to about two blocks a second.
+A long catch-up behind a real guard raises the limit, and by arithmetic trips the tester's guard about every 20 s.

@@ -28,12 +28,22 @@ A silence that begins amid a burst limits the downlink (`bandwidth/guard.go`). P
 | and that waits for no ping's retry | 43 of 45 simulated runs held. The other two had every block in time, and lost 1.6 and 4.3% of the votes. In both, the start's trains had tripped the guard, and the next trip showed no gap. |
 | and unanswered sends show the bar, in place of a gap in the counters | 44 of 45 held. The other lost 1.3% of the votes. An idle, lossy network had also shown such gaps. |
 
+## One trip
+
+With those steps the tester's case held in only 2 runs of 3. The first limit grew with use, in case the silence had been an outage. So the node tripped a real guard a second time, sometimes while it still fetched what it had missed.
+We take that for the cause, though the failing run was not traced.
+
+Now [the bursts that have passed](outages-throttle-a-sound-downlink.md) tell an outage from a guard, and no such limit grows with use. RESULT
+
 ## What is left
 
-On the final code, with busy cores, the tester's case held in 2 runs of 3. In the other, all blocks came, but two took up to 14.9 s. That run is not traced.
+A bar of over about 8 s loses votes, which readers get as `missed`. `TestAGuardThatBarsForLongerThanTheWindowLosesNoVotes` is expected to fail for that, and no fix keeps the other promises:
 
-The node learns the guard's size only by tripping it, two or three times, and again after five minutes. Two trips in a row lose votes, and so does one long one. `TestAGuardThatBarsForLongerThanTheWindowLosesNoVotes` is expected to fail for that.
+- Until it is first tripped, a guarded link behaves just like a free one. For any pace that brings a block in time there is a guard that it trips.
+- A vote from the start of a bar of 9.5 s is 9.5 s old when the first packet comes. A running node that has CPU to spare promises to take none that is over 8 s old.
+
+Such a node is not connected meanwhile, as in any partition. `down_mbit` below the guard's rate avoids the bar.
 
 ## Cost
 
-An ordinary outage of 2 to 10 s that begins amid a block is followed by a few seconds at about two blocks a second.
+An ordinary outage of 2 to 10 s that begins amid a block is followed by 6 s at a lower rate.

@@ -47,6 +47,12 @@ func (l lan) ownLink(node int) *scenario.Link {
 // wantPromisesFrom runs the network, and holds all that is published or cast from a time on to the promises, with no excuse.
 func (l lan) wantPromisesFrom(t *testing.T, from time.Duration) {
 	t.Helper()
+	l.wantFrom(t, from, promised)
+}
+
+// wantFrom is wantPromisesFrom with a time for each block.
+func (l lan) wantFrom(t *testing.T, from, within time.Duration) {
+	t.Helper()
 	nodes := run(t, l.Trial).Record.Nodes
 	source := nodes[l.producer]
 	if len(source.Publishes) == 0 || source.Publishes[len(source.Publishes)-1].At < from {
@@ -71,7 +77,7 @@ func (l lan) wantPromisesFrom(t *testing.T, from time.Duration) {
 			}
 		}
 		t.Logf("node %d got %d of %d votes, and its slowest block took %v", n.Index, got, cast, worst)
-		if worst > promised || cast == 0 || 100*got < 99*cast {
+		if worst > within || cast == 0 || 100*got < 99*cast {
 			t.Error("that breaks a promise")
 		}
 	}
@@ -142,10 +148,29 @@ func TestAGuardAgainstFloodsBreaksNoPromise(t *testing.T) {
 	}
 }
 
-// The node finds a guard only by tripping it.
+// The node finds a guard only by tripping it, and takes no vote that is over 8 s old: see journal/bugs/udp-flood-guard.md.
 func TestAGuardThatBarsForLongerThanTheWindowLosesNoVotes(t *testing.T) {
 	knownbug.Expect(t, "breaks a promise")
 	l := newLAN(t, 4, 1, "duration=20s")
 	l.ownLink(l.other).Down = scenario.Limits{PolicerPPS: 4000, PolicerBurst: 1000, PolicerBarMs: 9500}
 	l.wantPromisesFrom(t, 0)
+}
+
+// Each outage begins while a block arrives, as the bar of a guard against floods would.
+// A third into it, the blocks before have shown that it is none. Near its end the node cannot tell.
+func TestOutagesAmidBlocksLeaveASoundDownlinkFast(t *testing.T) {
+	const outages, apart, lasts = 3, 12 * time.Second, 3500 * time.Millisecond
+	for into, within := range map[time.Duration]time.Duration{40 * time.Millisecond: 200 * time.Millisecond, 46 * time.Millisecond: 1500 * time.Millisecond} {
+		t.Run(into.String(), func(t *testing.T) {
+			t.Parallel()
+			l, all := newLAN(t, 7, 1, "duration=54s"), 1.0
+			var end time.Duration
+			for i := range outages {
+				at := l.Plan.Slots[2].At + time.Duration(i)*apart + into
+				l.Plan.Faults = append(l.Plan.Faults, plan.Fault{Kind: scenario.Degrade, At: at, For: lasts, Nodes: []int{l.other}, Link: link.Conditions{Loss: &all}})
+				end = at + lasts
+			}
+			l.wantFrom(t, end+promised, within)
+		})
+	}
 }

@@ -156,6 +156,9 @@ const (
 	leastBar, longestBar = 2 * time.Second, 10 * time.Second
 	// What trips it is leastFlood bytes, more than any train, at burstiness times the last second's rate. Less takes more outages for a guard.
 	leastFlood, burstiness = longTrain * fullDatagram, 3
+	// Its limit is guardRoom times the rate that had come, or the load since. Less makes blocks slower, and more trips smaller guards again.
+	// The shortest lasts briefGuard, for half of which peers are told of it.
+	guardRoom, briefGuard = 2, 2 * lastingHold
 	// An overrun of under briefTime corrects no limit, and so long a silence is no outage.
 	briefTime = 20 * time.Millisecond
 )

@@ -147,9 +147,7 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, wait
 	if e.underrated.add(e.env.Now(), bytes, gain*e.down.rate, underratedFor) || full {
 		e.onFull(&e.down, trainReserve/2)
 	}
-	if rate := e.guard.add(e.env.Now()-waited, bytes); rate > 0 {
-		e.heedGuard(2 * rate)
-	}
+	e.heedGuard(e.env.Now()-waited, bytes)
 	e.sampleArrival(from, bytes, e.env.Now()-waited)
 	e.carried(&e.down, bytes*int(1+min(from.Skipped, fullSay)))
 }

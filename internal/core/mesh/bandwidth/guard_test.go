@@ -1,0 +1,47 @@
+package bandwidth
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// receive has bytes come at a rate, after a pause.
+func (g *guard) receive(pause time.Duration, bytes int, rate float64) {
+	for g.add(g.at+pause, 0); bytes > 0; bytes -= fullDatagram {
+		g.add(g.at+uplink.Duration(fullDatagram, rate), fullDatagram)
+	}
+}
+
+func (g *guard) barAfter(bytes int) {
+	g.receive(3*time.Second, bytes, 1000*wire.Mbit)
+	g.sent(g.at + leastBar)
+	g.add(g.at+2*leastBar, fullDatagram)
+}
+
+func TestOnlyABarAfterTheLargestBurstSetsALastingLimit(t *testing.T) {
+	var g guard
+	for i, want := range []time.Duration{briefGuard, briefGuard, longestHold, lastPause, briefGuard} {
+		if want == briefGuard {
+			g.receive(3*time.Second, 2e6, 1000*wire.Mbit)
+		}
+		if g.barAfter(1e6); g.until-g.at != want {
+			t.Errorf("bar %d sets a limit for %v, not %v", i, g.until-g.at, want)
+		}
+	}
+}
+
+func TestAGuardsLimitMakesRoomForTheLoad(t *testing.T) {
+	const load = 20 * wire.Mbit
+	var g guard
+	g.barAfter(600_000)
+	for range 30 {
+		rate := min(g.limit(), load)
+		g.receive(0, int(rate), rate)
+	}
+	if g.limit() < 1.5*load {
+		t.Errorf("the limit is %.0f Mbit/s", g.limit()/wire.Mbit)
+	}
+}

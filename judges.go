@@ -77,7 +77,7 @@ func (c Config) checkJudges() error {
 func newVerdicts[K comparable, T any](n *Node, what string, c verdicts.Config[T]) *verdicts.Queue[K, T] {
 	c.Parallel = cmp.Or(n.config.Judges.Parallel, DefaultJudgeParallel)
 	queue := verdicts.New[K](n.life, c)
-	n.judges = append(n.judges, health.Judge{Of: what, Fault: queue.Fault, Down: queue.Down})
+	n.judges = append(n.judges, health.Judge{Of: what, Fault: queue.Fault, Down: queue.Down, Fails: queue.Fails})
 	return queue
 }
 

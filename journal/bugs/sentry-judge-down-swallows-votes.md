@@ -20,6 +20,18 @@ The sentry then gets no votes that would show whether the judge is still down. S
 
 `TestCastsAreRefusedWhileTheOnlySentrysJudgeIsDown` and `TestAJudgeThatIsDownIsWatchedThoughNothingMoreIsAsked` failed without the fix.
 
+## Sooner
+
+That still lost the votes of the first 11.5 s, and more if votes were rare, since only new calls showed that the judge went on failing.
+Now the node repeats an item from the first failure, and the sentry falls silent after 0.5 s without an answer. On real nodes, 88 accepted votes were lost where 520 had been.
+
+The silent sentry still judges the votes that it is handed. Otherwise one vote on which a new judge fails would shut its validator out for good.
+
+`TestOneItemShowsWithinASecondThatAJudgeFails` and `TestAVoteOnWhichASentrysJudgeFailsStopsNoLaterOne` hold these. A judge that fails gets two more calls a second.
+
 ## What is left
 
-The votes of the first 11.5 s are still accepted and lost, and counted at the sentry. Casts that wait get 504 throughout.
+The casts of the first 2 s are accepted, or about 4.5 s if the judge hangs. They spread if it answers within their window, and else are counted. A sentry that dies loses 1.5 s of them in the same way.
+`TestVotesThatAreCastAsTheOnlySentrysJudgeFailsSpread` is expected to fail.
+
+That time could be shorter, but not zero. A cast without `wait` is answered before the sentry has seen the vote, so the judge can fail in between. The sentry may not relay what its judge has not accepted, and the validator may reach nobody else.

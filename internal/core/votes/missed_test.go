@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -63,4 +64,33 @@ func TestCastsAreRefusedWhileTheOnlySentrysJudgeIsDown(t *testing.T) {
 	after := w.vote(w.nodes[:1], 50, time.Second)
 	w.run(Window)
 	w.expect(w.nodes, after, 1)
+}
+
+// A judge that has never answered can be asked only about the votes on which it has failed.
+func TestAVoteOnWhichASentrysJudgeFailsStopsNoLaterOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 0, func(w *world) {
+		w.nodes[1].judge = func(*wire.Vote) judge.Verdict {
+			w.nodes[1].judgeDown = false
+			return judge.Accept
+		}
+	})
+	w.nodes[0].hideBehind(w.nodes[1:2])
+	w.nodes[1].judgeDown = true
+	cast := w.vote(w.nodes[:1], 1, time.Second)
+	w.run(Window)
+	w.expect(w.nodes, cast, 1)
+}
+
+// A cast that does not wait is answered before the sentry has seen it: see journal/bugs/sentry-judge-down-swallows-votes.md.
+func TestVotesThatAreCastAsTheOnlySentrysJudgeFailsSpread(t *testing.T) {
+	knownbug.Expect(t, "were not delivered")
+	verdict := judge.NotYet
+	w := newWorld(t, 6, 0, judgedBy(&verdict))
+	w.nodes[0].hideBehind(w.nodes[1:2])
+	w.nodes[1].judgeDown = true
+	taken, _ := w.votePatiently(w.nodes[:1], 50, 2*Window)
+	verdict, w.nodes[1].judgeDown = judge.Accept, false
+	w.run(Window)
+	w.expect(w.nodes, taken, 1)
 }

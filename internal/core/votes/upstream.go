@@ -45,8 +45,10 @@ func (u *upstream) private(p *peer.Peer) bool { return slices.Contains(u.table.P
 // refuses reports whether a peer is to get no answer. Silent contacts may also be dead, and leave the sentry and
 // its private peers as the whole network. The chain judges that, and is then ready.
 func (u *upstream) refuses(p *peer.Peer) bool {
-	return u.private(p) && (u.stopping || u.silence.lasts() && !u.ready() || u.judgeDown != nil && u.judgeDown())
+	return u.private(p) && (u.stopping || u.silence.lasts() && !u.ready() || u.cannotJudge())
 }
+
+func (u *upstream) cannotJudge() bool { return u.judgeDown != nil && u.judgeDown() }
 
 // whole reports whether the node and its private peers are the whole network.
 func (u *upstream) whole() bool { return len(u.table.Within(ident.Subtree{})) == 0 && u.ready() }

@@ -10,6 +10,8 @@ type Judge struct {
 	Fault func() error
 	// Down, if set, reports whether it has failed for so long that the node is of no use to readers.
 	Down func() bool
+	// Fails, if set, is the same after a single retry.
+	Fails func() bool
 }
 
 // judgeNotes returns one note for all judges that fail, or none.

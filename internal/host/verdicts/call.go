@@ -101,8 +101,9 @@ func (f *Faults) answered() {
 	f.since = time.Time{}
 }
 
-func (f *Faults) down() bool {
+// lasted reports whether the judge has done nothing but fail for some time, and still does.
+func (f *Faults) lasted(least time.Duration) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return !f.since.IsZero() && f.at.Sub(f.since) >= downAfter && time.Since(f.at) <= faultMemory
+	return !f.since.IsZero() && f.at.Sub(f.since) >= least && time.Since(f.at) <= faultMemory
 }

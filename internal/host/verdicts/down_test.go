@@ -54,3 +54,22 @@ func TestAJudgeThatIsDownIsWatchedThoughNothingMoreIsAsked(t *testing.T) {
 		}
 	})
 }
+
+func TestOneItemShowsWithinASecondThatAJudgeFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, works := switched(t)
+		if q.Ask([]int{0}, func(int) int { return 0 }, Timeout); q.Fails() {
+			t.Error("one call is enough")
+		}
+		if time.Sleep(time.Second); !q.Fails() || q.Down() {
+			t.Errorf("after a second, it fails: %v, and is down: %v", q.Fails(), q.Down())
+		}
+		if time.Sleep(downAfter); !q.Down() {
+			t.Error("it is not down after 11 s")
+		}
+		works.Store(true)
+		if time.Sleep(time.Second); q.Fails() {
+			t.Error("it fails a second after its return")
+		}
+	})
+}

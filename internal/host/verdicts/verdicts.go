@@ -133,7 +133,10 @@ func (q *Queue[K, T]) Defers(key K) bool {
 func (q *Queue[K, T]) Fault() error { return q.faults.Latest() }
 
 // Down reports whether the judge has done nothing but fail for 10 s, and still does.
-func (q *Queue[K, T]) Down() bool { return q.faults.down() }
+func (q *Queue[K, T]) Down() bool { return q.faults.lasted(downAfter) }
+
+// Fails is Down from the first retry that has failed too.
+func (q *Queue[K, T]) Fails() bool { return q.faults.lasted(failedPause) }
 
 func (q *Queue[K, T]) collect(key K, now time.Time) judge.Verdict {
 	s := q.known[key]
@@ -256,7 +259,7 @@ func (q *Queue[K, T]) settle(batch []request[T], verdicts []judge.Verdict, err e
 	if err == nil || q.sample == nil {
 		q.sample = new(batch[0].item)
 	}
-	if !q.probing && q.Down() {
+	if !q.probing && err != nil {
 		q.probing = true
 		go q.probe()
 	}
@@ -264,7 +267,8 @@ func (q *Queue[K, T]) settle(batch []request[T], verdicts []judge.Verdict, err e
 	q.changed = make(chan struct{})
 }
 
-// probe keeps asking a judge that is down. A sentry then takes no votes, so no other call may show whether it still is.
+// probe keeps asking a judge whose last call has failed. Items may be rare, and a sentry's validators then cast no votes,
+// so no other call may show whether it still does.
 func (q *Queue[K, T]) probe() {
 	for probing := true; probing; {
 		select {
@@ -274,7 +278,7 @@ func (q *Queue[K, T]) probe() {
 		}
 		q.mu.Lock()
 		q.sweep(time.Now())
-		if probing = q.Down(); probing && len(q.waiting) == 0 {
+		if probing = q.faults.lasted(0); probing && len(q.waiting) == 0 {
 			q.waiting = append(q.waiting, request[T]{*q.sample, &state{since: time.Now()}})
 			q.startCalls()
 		}

@@ -1,7 +1,23 @@
-# An older mapping hides a forwarded port
+# An older mapping hid a forwarded port
 
-**Found by** the [second reader of loosened tests](../reviewed-tests.md), a model. **Open.**
+**Found by** the [second reader of loosened tests](../reviewed-tests.md), a model.
 
-If a simulated router answers from an older mapping, a newcomer may not reach the node within 3 s. The simulated router had been made kinder. No new fix has been tried.
+## How it showed
 
-`TestANodeIsDialedAtItsForwardedPortThoughItsRouterAnswersFromAnother` is expected to fail.
+In the simulator, a newcomer did not reach a node at its forwarded port within 3 s.
+
+## Cause
+
+The node had just sent the newcomer a dial-back. Its router then answered the newcomer's Hello through that mapping, from an address that the newcomer had not called.
+
+## Fix
+
+A node whose own calls come from another address than it advertises sends its dial-backs from new ports.
+
+## Test
+
+`TestANodeIsDialedAtItsForwardedPortThoughItsRouterAnswersFromAnother` failed before. No real router was tried.
+
+## Cost, and another option
+
+Such a node opens a socket for each dial-back, within the limit of 50 a second. Taking a Welcome from any address was not built: the newcomer's own NAT would drop it.

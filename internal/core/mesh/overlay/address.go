@@ -18,6 +18,7 @@ type endpoint struct {
 	configured netip.AddrPort // by the operator or a port mapper
 	observed   netip.AddrPort // what most peers see its packets come from
 	called     netip.AddrPort // what most peers that opened their session dialed
+	calling    netip.AddrPort // what most of the others see
 	// stable says that a majority agrees on observed, so a NAT's mapping does not depend on the destination.
 	stable bool
 	// proxied says that most callers come from a narrower scope than the address that they dialed.
@@ -132,6 +133,7 @@ func (r *reachability) reviseEndpoint() {
 		if e.called = (netip.AddrPort{}); agreed {
 			e.called = called
 		}
+		e.calling, _ = r.poll(func(c *contact) bool { return c.dialed })
 		e.proxied = r.callersAreProxied()
 	}
 	if best, _ := r.candidate(); best != e.advertised {
@@ -211,6 +213,12 @@ func (r *reachability) addressFor(c *contact) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
+// sendsFromElsewhere reports whether the node is dialed at one address, and its router gives what it sends another.
+func (r *reachability) sendsFromElsewhere() bool {
+	e := &r.endpoint
+	return r.reachable() && e.advertised.IsValid() && e.calling.IsValid() && e.calling != e.advertised
+}
+
 func (r *reachability) tellWhereToDial() {
 	for _, c := range r.roster.items {
 		if c.toldAddr != r.addressFor(c) {
@@ -241,8 +249,7 @@ func (r *reachability) onAdvertised(c *contact, addr netip.AddrPort) {
 	if a.challenges++; a.token == 0 {
 		a.token = r.env.Rand.Uint64() | 1
 	}
-	if d, ok := r.transport.sessions.Seal(&c.Session, &wire.Challenge{Token: a.token}, nil); ok {
-		d.Addr = addr
+	if d, ok := r.transport.sessions.SealTo(addr, &c.Session, &wire.Challenge{Token: a.token}); ok {
 		r.transport.uplink.SendRaw(d)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -31,7 +30,6 @@ func TestANodeIsDialedWhereItIsToldThatItCanBe(t *testing.T) {
 
 // Timing decides which networks show it.
 func TestANodeIsDialedAtItsForwardedPortThoughItsRouterAnswersFromAnother(t *testing.T) {
-	knownbug.Expect(t, "it was not dialed")
 	for i := range 40 {
 		n := settledNet(t, *nodesFlag+i/2)
 		n.staleMappings = true

@@ -28,7 +28,7 @@ func (r *reachability) onCheck(from *contact, m *wire.Check) {
 		addr = netip.AddrPortFrom(addr.Addr(), m.Port)
 	}
 	// In a small network there may be no stranger to ask, and one that seems so may have been let in by an old mapping.
-	if r.asides.Take(r.env.Now(), 1, asidesPerSecond, 2*asidesPerSecond) {
+	if r.affordAside() {
 		r.transport.sessions.DialBackAside(addr)
 	}
 	// If the asker has just restarted, only a peer that has not can tell whether it is a stranger to it.
@@ -63,6 +63,10 @@ func (r *reachability) onCheck(from *contact, m *wire.Check) {
 	}
 }
 
+func (r *reachability) affordAside() bool {
+	return r.asides.Take(r.env.Now(), 1, asidesPerSecond, 2*asidesPerSecond)
+}
+
 // sparedFromDialingBack returns one of some peers that is not to be asked, or nil. Of two nodes, only the one that is
 // called first gets proof from the other. So in a small network the oldest peer that lacks proof is left to be called.
 func (r *reachability) sparedFromDialingBack(suitable func(*contact) bool) (spared *contact) {
@@ -90,9 +94,16 @@ func (r *reachability) onDialBack(from *contact, m *wire.DialBack) {
 		r.transport.behindSentries {
 		return
 	}
+	// The asker may call next. Some routers would answer it through the dial-back's mapping, from an address that it did not call.
+	dialBack := r.transport.sessions.DialBack
+	if r.sendsFromElsewhere() {
+		if dialBack = r.transport.sessions.DialBackUnmapped; !r.affordAside() {
+			return
+		}
+	}
 	// Behind NAT, this node does not see who has sent to it, so it cannot be sure to be a stranger. It
 	// vouches only where reachable nodes are scarce.
-	if r.transport.sessions.DialBack(m.Addr, r.reachable() || r.dialableNodes() < scarce) {
+	if dialBack(m.Addr, r.reachable() || r.dialableNodes() < scarce) {
 		r.transport.send(from, &wire.DialedBack{Top: m.Top})
 	}
 }

@@ -20,8 +20,10 @@ const (
 	samplePool = 64
 	maxFound   = maxParts * wire.MaxContacts
 	// Lists of contacts take at most this share of the uplink, over all peers.
-	answerShare    = 0.25
-	answerBurst    = 512 << 10
+	answerShare = 0.25
+	answerBurst = 512 << 10
+	// One public subnet gets subnetAnswers bytes of them a second, however many identities it has.
+	subnetAnswers  = 64 << 10
 	bytesInAnswer  = 64
 	bytesInContact = 32
 	// The sessions of subnets that have used up their places share this many short answers: enough to join by.
@@ -63,13 +65,14 @@ type finder struct {
 	dialing           map[netip.AddrPort]bool // for the table
 	failed            map[netip.AddrPort]env.Time
 	answers, overflow env.Bucket
-	options           []option // scratch space
+	bySubnet          map[session.Subnet]*env.Bucket // of answers
+	options           []option                       // scratch space
 }
 
 func newFinder(s shared, asker *ask.Asker, live *liveness, wait *headStart, host finderHost) *finder {
 	return &finder{
 		env: s.env, self: s.self, roster: s.roster, transport: s.transport, asker: asker, live: live, headStart: wait, host: host,
-		dialing: map[netip.AddrPort]bool{}, failed: map[netip.AddrPort]env.Time{},
+		dialing: map[netip.AddrPort]bool{}, failed: map[netip.AddrPort]env.Time{}, bySubnet: map[session.Subnet]*env.Bucket{},
 	}
 }
 
@@ -169,8 +172,7 @@ func (f *finder) onFind(from *contact, m *wire.Find) {
 		m = &wire.Find{Nonce: m.Nonce, Target: m.Target, Depth: m.Depth, Order: m.Order, Limit: min(m.Limit, lookupFound)}
 	}
 	contacts := f.found(from, m)
-	up, _ := f.transport.uplink.Rates()
-	if !f.answers.Take(f.env.Now(), float64(bytesInAnswer+bytesInContact*len(contacts)), up*answerShare, answerBurst) {
+	if !f.affordAnswer(from.subnet, float64(bytesInAnswer+bytesInContact*len(contacts))) {
 		f.env.Count("drop_overlay_rate")
 		return
 	}
@@ -179,6 +181,20 @@ func (f *finder) onFind(from *contact, m *wire.Find) {
 		part := contacts[i*wire.MaxContacts : min((i+1)*wire.MaxContacts, len(contacts))]
 		f.transport.send(from, &wire.Nodes{Nonce: m.Nonce, Parts: uint8(parts), Contacts: part})
 	}
+}
+
+// affordAnswer charges a list of contacts to the asker's subnet, and then to the uplink.
+func (f *finder) affordAnswer(to session.Subnet, bytes float64) bool {
+	if to != 0 {
+		if f.bySubnet[to] == nil {
+			f.bySubnet[to] = new(env.Bucket)
+		}
+		if !f.bySubnet[to].Take(f.env.Now(), bytes, subnetAnswers, answerBurst) {
+			return false
+		}
+	}
+	up, _ := f.transport.uplink.Rates()
+	return f.answers.Take(f.env.Now(), bytes, up*answerShare, answerBurst)
 }
 
 // found returns the answer to a Find.
@@ -282,9 +298,11 @@ func (f *finder) dialReferred(addr netip.AddrPort, done func(*contact)) bool {
 	})
 }
 
-func (f *finder) forgetFailures() {
+// forget drops the failures that have lapsed, and the allowances of subnets that one peer's limit covers.
+func (f *finder) forget() {
 	now := f.env.Now()
 	maps.DeleteFunc(f.failed, func(_ netip.AddrPort, until env.Time) bool { return now >= until })
+	maps.DeleteFunc(f.bySubnet, func(subnet session.Subnet, _ *env.Bucket) bool { return f.roster.sessionsIn(subnet) <= 1 })
 }
 
 // retryFailed lets every address be dialed again at once.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/lab/footprint"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -43,7 +42,6 @@ func TestThousandsOfIdentitiesFromOneSubnetGetABoundedShare(t *testing.T) {
 }
 
 func TestThousandsOfIdentitiesDrawNoMoreBytesThanTheySend(t *testing.T) {
-	knownbug.Expect(t, "the crowd drew")
 	if toCrowd, fromCrowd := besiege(t); toCrowd > fromCrowd {
 		t.Errorf("the crowd drew %d bytes with %d", toCrowd, fromCrowd)
 	}

@@ -22,7 +22,10 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-const natTimeout = 30 * time.Second
+const (
+	natTimeout = 30 * time.Second
+	asidePort  = 50_000
+)
 
 // testNet is a network in memory and in virtual time, with delay, loss, NAT and partitions.
 type testNet struct {
@@ -121,7 +124,7 @@ func (node *testNode) start(remembered ...netip.AddrPort) *testNode {
 		Key: node.private, Network: "test", Crypto: n.crypto, Uplink: node, Bootstrap: n.bootstrap, Remembered: remembered, Listen: node.addr,
 		SendAside: func(d wire.Datagram) {
 			if to := n.byAddr[d.Addr]; n.asides && to != nil && !to.portToPort && (!to.nat || to.anyPort) {
-				n.carry(node, d)
+				n.carryFrom(node, netip.AddrPortFrom(node.addrFor(d.Addr).Addr(), asidePort), d)
 			}
 		},
 		Closed: func(p *peer.Peer) {
@@ -199,12 +202,16 @@ func oneWay(a, b *testNode) time.Duration {
 }
 
 func (n *testNet) carry(from *testNode, d wire.Datagram) {
+	n.carryFrom(from, from.sourceFor(d.Addr), d)
+}
+
+func (n *testNet) carryFrom(from *testNode, source netip.AddrPort, d wire.Datagram) {
 	from.packets++
 	from.bytes += d.Size + wire.IPOverhead
 	if n.tap != nil {
 		n.tap(from, d)
 	}
-	source, called := from.sourceFor(d.Addr), d.Addr
+	called := d.Addr
 	if from.nat {
 		n.lastSent[[2]netip.AddrPort{source, called}] = n.Clock.Now()
 	}
@@ -214,9 +221,17 @@ func (n *testNet) carry(from *testNode, d wire.Datagram) {
 	}
 }
 
-func (node *testNode) sourceFor(to netip.AddrPort) netip.AddrPort {
+// addrFor returns the node's address in the family of another.
+func (node *testNode) addrFor(to netip.AddrPort) netip.AddrPort {
 	if node.six.IsValid() && to.Addr().Is6() {
 		return node.six
+	}
+	return node.addr
+}
+
+func (node *testNode) sourceFor(to netip.AddrPort) netip.AddrPort {
+	if own := node.addrFor(to); own != node.addr {
+		return own
 	}
 	if node.hard && !node.outside[to].IsValid() {
 		node.outside[to] = netip.AddrPortFrom(node.addr.Addr(), uint16(20_000+len(node.outside)))
@@ -238,7 +253,7 @@ func (node *testNode) receive(d wire.Datagram, called netip.AddrPort) {
 	mapped := func(own netip.AddrPort) bool {
 		return n.Clock.Now()-n.lastSent[[2]netip.AddrPort{own, d.Addr}] <= natTimeout
 	}
-	if !node.Running() || node.nat && !mapped(called) && called != node.forwarded {
+	if !node.Running() || node.nat && !mapped(called) && called != node.forwarded && (!node.anyPort || d.Addr.Port() != asidePort) {
 		return
 	}
 	// A router answers a new caller from the address that it called, even if a dial-back has just gone to it.

@@ -163,3 +163,23 @@ func TestReportsOfAnAddressLeaveWithTheirContacts(t *testing.T) {
 		t.Error("all contacts report one port, and the node takes its NAT for a hard one")
 	}
 }
+
+func TestGroupsMendAfterAnyRestartsAndRebindings(t *testing.T) {
+	n := homeNet(t, 3, 12)
+	for step := range 200 {
+		switch node, how := n.nodes[n.Rand.IntN(len(n.nodes))], n.Rand.IntN(4); {
+		case node.nat && !node.hard && how >= 2:
+			delete(n.byAddr, node.addr)
+			node.addr = netip.AddrPortFrom(node.addr.Addr(), uint16(9000+step))
+			n.byAddr[node.addr] = node
+		case how%2 == 0:
+			node.start()
+		default:
+			node.restart()
+		}
+		if n.run(time.Duration(n.Rand.IntN(20_000)) * time.Millisecond); step%4 == 3 {
+			n.run(4 * time.Minute)
+			checkGroups(t, n)
+		}
+	}
+}

@@ -11,22 +11,31 @@ const recentBits = 1 << 15
 // It may mistake a stranger for one of them, never the reverse.
 type recentAddrs struct{ young, old [recentBits / 64]uint64 }
 
-func recentBit(addr netip.AddrPort) (word int, mask uint64) {
-	port := uint32(addr.Port())
+// widened returns the address without its port, if it is public. Many NATs let in every port of a host that was sent to.
+func widened(addr netip.AddrPort) netip.AddrPort {
 	if ScopeOf(addr) == Public {
-		port = 0 // many NATs let in every port of a host that was sent to
+		return netip.AddrPortFrom(addr.Addr(), 0)
 	}
+	return addr
+}
+
+func recentBit(addr netip.AddrPort) (word int, mask uint64) {
 	ip := addr.Addr().As16()
-	n := crc32.Update(port, crc32.IEEETable, ip[:]) % recentBits
+	n := crc32.Update(uint32(addr.Port()), crc32.IEEETable, ip[:]) % recentBits
 	return int(n / 64), 1 << (n % 64)
 }
 
 func (a *recentAddrs) add(addr netip.AddrPort) {
-	word, mask := recentBit(addr)
-	a.young[word] |= mask
+	for _, form := range [...]netip.AddrPort{addr, widened(addr)} {
+		word, mask := recentBit(form)
+		a.young[word] |= mask
+	}
 }
 
-func (a *recentAddrs) has(addr netip.AddrPort) bool {
+func (a *recentAddrs) has(addr netip.AddrPort) bool { return a.hasPort(widened(addr)) }
+
+// hasPort is has for a NAT that tells all ports apart.
+func (a *recentAddrs) hasPort(addr netip.AddrPort) bool {
 	word, mask := recentBit(addr)
 	return (a.young[word]|a.old[word])&mask != 0
 }

@@ -50,8 +50,8 @@ type Consumer struct {
 	fallbacks position.Marks
 	// taken is what the marks have proven in this run.
 	taken map[ident.Key]position.Taken
-	// verified has, for this run, the highest number at which a header from a peer has matched a mark.
-	verified map[ident.Key]uint64
+	// verified has, for this run, the highest block whose header, from a peer, has matched a mark.
+	verified map[ident.Key]position.Witness
 	// moved is when the last of the marks came.
 	moved time.Duration
 	// created is zero if an earlier release made the consumer.
@@ -96,9 +96,9 @@ func (c *Consumer) Unverified(producer ident.Key, node Node, released uint64) []
 }
 
 // Verify notes a genuine header, if the consumer's mark names it. The caller must hold a write lock.
-func (c *Consumer) Verify(h *block.Header) {
-	if h.Seq > c.verified[h.Producer] && c.marks[h.Producer].Names(h) {
-		c.verified[h.Producer] = h.Seq
+func (c *Consumer) Verify(h *block.Header, published time.Duration) {
+	if h.Seq > c.verified[h.Producer].Seq && c.marks[h.Producer].Names(h) {
+		c.verified[h.Producer] = position.Witness{Seq: h.Seq, Published: published}
 	}
 }
 
@@ -146,7 +146,7 @@ type Set map[string]*Consumer
 
 func newConsumer() *Consumer {
 	return &Consumer{
-		marks: position.Marks{}, fallbacks: position.Marks{}, taken: map[ident.Key]position.Taken{}, verified: map[ident.Key]uint64{},
+		marks: position.Marks{}, fallbacks: position.Marks{}, taken: map[ident.Key]position.Taken{}, verified: map[ident.Key]position.Witness{},
 	}
 }
 

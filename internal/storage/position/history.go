@@ -22,10 +22,14 @@ type Block struct {
 	Lineage block.Ref     // the header's, worked out once
 	Saved   time.Duration // on the store's clock
 	Serial  uint64        // rises in the order of saving, within one run
-	// Published is when the block was published at the latest, on the store's clock.
+	// Published is when the block was published at the latest, on the store's clock with its downtime added.
 	Published time.Duration
 	// Archived says that it was fetched from before the node's history, or that its number has expired here.
 	Archived bool
+	// Unasked says that it is Archived, but came inside the window and for no reader.
+	Unasked bool
+	// Reused says that its number has expired here, and it has not. The reader may have taken the version that is gone.
+	Reused bool
 	// Expired says that it was past the retention already when it was saved.
 	Expired bool
 	// Rejected says that the application has rejected this header.

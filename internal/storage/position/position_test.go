@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/position"
@@ -27,7 +28,8 @@ var (
 func taken(items ...store.Item) position.Mark { return st.Taken(network, items...)[0] }
 
 func evidence(reach uint64, held ...store.Item) position.Evidence {
-	return position.Evidence{History: st.History(held...), Network: position.NetworkOf(network), Reach: reach, Full: true}
+	none := func(time.Duration) time.Duration { return 0 }
+	return position.Evidence{History: st.History(held...), Network: position.NetworkOf(network), Reach: reach, Full: true, Downtime: none}
 }
 
 func TestALineageGivesItsMarkBackAfterEveryEvent(t *testing.T) {
@@ -82,7 +84,7 @@ func TestOnlyAnUneditedPositionOfThisNetworkReleasesWithoutAHeldHeader(t *testin
 		if got, _ := node.Released(c.mark); got != 0 {
 			t.Errorf("a position %s releases up to %d before any header has matched", name, got)
 		}
-		node.Verified = 32
+		node.Verified.Seq = 32
 		if got, _ := node.Released(c.mark); got != c.released {
 			t.Errorf("a position %s releases up to %d, want %d", name, got, c.released)
 		}

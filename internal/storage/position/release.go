@@ -18,8 +18,16 @@ type Evidence struct {
 	Full    bool   // the node needs room for the producer's next blocks
 	// Acknowledged is a time, on the store's clock, by which the reader had come to its mark.
 	Acknowledged time.Duration
-	// Verified is the highest number at which a header from a peer has matched one of the reader's marks.
-	Verified uint64
+	// Downtime returns for how long the store had been closed by such a time.
+	Downtime func(time.Duration) time.Duration
+	// Verified is the highest block whose header, from a peer, has matched one of the reader's marks.
+	Verified Witness
+}
+
+// Witness is a block that a reader has taken. None of its ancestors was published after it.
+type Witness struct {
+	Seq       uint64
+	Published time.Duration // like a Block's
 }
 
 // Taken says that a reader has every block up to a number that was saved by a serial. Pruning may remove the headers
@@ -67,9 +75,9 @@ func (e Evidence) Astray(m Mark) bool {
 
 // presumesTaken reports whether a doubtful block goes on a mark's word. A full node cannot save the headers that would
 // settle it, and would stop for good. But no reader has had a block that was published after its acknowledgement.
-// And a mark may be from before the network was reset, unless a later header matches it.
+// And a mark may be of another branch, or from before the network was reset, unless it names a higher and younger block.
 func (e Evidence) presumesTaken(b Block) bool {
-	return e.Full && b.Seq < e.Verified && b.Published <= e.Acknowledged+ageSlack
+	return e.Full && b.Seq < e.Verified.Seq && b.Published <= e.Verified.Published && b.Published <= e.Acknowledged+e.Downtime(e.Acknowledged)+ageSlack
 }
 
 // Released returns the number up to which a stream from a mark would hand over none of the held blocks.
@@ -85,9 +93,12 @@ func (e Evidence) Released(m Mark) (through uint64, taken Taken) {
 		if b.taken {
 			borneOut = b.Seq
 		}
+		if b.taken && b.Seq > e.Verified.Seq {
+			e.Verified = Witness{b.Seq, b.Published}
+		}
 	}
-	if e.Verified = max(e.Verified, borneOut); e.Confirms(m) {
-		e.Verified = m.Seq
+	if e.Verified.Seq < m.Seq && e.Confirms(m) {
+		e.Verified = Witness{m.Seq, e.History.Between(m.Seq, m.Seq+1)[0].Published}
 	}
 	taken.seq = m.Seq
 	_, taken.serial = e.History.SavedSince(math.MaxUint64)

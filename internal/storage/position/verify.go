@@ -1,6 +1,7 @@
 package position
 
 import (
+	"math"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -32,8 +33,8 @@ func (e Evidence) Unverified(m Mark, released uint64) (numbers []uint64) {
 	if !e.Full || released >= m.Seq {
 		return nil
 	}
-	verified := max(e.Verified, released)
-	e.Verified = m.Seq
+	verified := max(e.Verified.Seq, released)
+	e.Verified = Witness{m.Seq, math.MaxInt64}
 	if most, _ := e.Released(m); most <= released {
 		return nil
 	}

@@ -29,7 +29,7 @@ type verdict struct {
 	// An expired block from before the reader's start is hidden too.
 	hidden bool
 	// doubtful says that a hidden block is owed if those never come. That leaves out the ones which a reader
-	// began after, and archived ones: one stream that reads an archive would repeat it to all the others.
+	// began after, and archived ones that a reader asked for: one stream that reads an archive would repeat it to all the others.
 	doubtful bool
 }
 
@@ -77,7 +77,7 @@ func (t *tree) judge(history History, first, last uint64, near ...uint64) *view 
 	for i := range v.blocks {
 		b := &v.blocks[i]
 		b.hidden = b.unproven && !b.taken && !b.parted && !v.contested(b.Seq) && !t.sought(v, b)
-		b.doubtful = b.hidden && !b.Archived && (b.Seq > t.began || b.beyond && !t.open())
+		b.doubtful = b.hidden && (!b.Archived || b.Unasked) && (b.Seq > t.began || b.beyond && !t.open())
 		if b.corrects && b.taken && !t.tookCorrected(v, b) || b.guessed && !slices.Contains(t.had, Position{b.Producer, b.Seq, b.Hash}.checksum()) {
 			b.taken, b.unproven = false, true
 		}
@@ -168,10 +168,10 @@ func (v *view) find(seq uint64, match func(*verdict) bool) *verdict {
 	return nil
 }
 
-// contested reports whether the headers know of several bodies for a held number.
+// contested reports whether the node knows of several bodies for a held number.
 func (v *view) contested(seq uint64) bool {
 	hash := v.versions(seq)[0].Hash
-	return v.find(seq, func(b *verdict) bool { return b.Replaces || b.Hash != hash }) != nil ||
+	return v.find(seq, func(b *verdict) bool { return b.Replaces || b.Reused || b.Hash != hash }) != nil ||
 		v.find(seq+1, func(next *verdict) bool { return next.Prev != hash }) != nil
 }
 

@@ -150,7 +150,7 @@ func (s *Store) retryAside() {
 				continue
 			}
 		}
-		back := &entry{Record: a.Record, checksum: a.checksum, old: a.old}
+		back := &entry{Record: a.Record, checksum: a.checksum, old: a.old, unasked: a.unasked}
 		s.update(func() { s.index.add(back) })
 	}
 }

@@ -57,7 +57,7 @@ func (s *Store) rewrite(g *blocklog.Segment, kept []*entry) (err error) {
 			s.setAside(e, unread)
 			return nil
 		}
-		copies[i] = &entry{Record: e.Record, checksum: e.checksum, old: e.old}
+		copies[i] = &entry{Record: e.Record, checksum: e.checksum, old: e.old, unasked: e.unasked}
 		if err := w.Append(&copies[i].Record, body); err != nil {
 			return err
 		}

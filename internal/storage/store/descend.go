@@ -42,7 +42,7 @@ func (s *Store) LastBelow(producer ident.Key, seq uint64) *block.Header {
 func (h *history) knotted(seq uint64) bool {
 	versions := h.versions(seq)
 	unlike := func(next *entry) bool {
-		return next.Header.Parent == 0 || next.old != versions[0].old || next.expired != versions[0].expired
+		return next.Header.Parent == 0 || next.old != versions[0].old || next.unasked != versions[0].unasked || next.expired != versions[0].expired
 	}
 	return len(versions) > 1 || len(versions) == 1 && (versions[0].Header.Replaces || slices.ContainsFunc(h.versions(seq+1), unlike))
 }

@@ -105,7 +105,7 @@ func (r *retention) dropFetched(h *history, released uint64) {
 		return
 	}
 	r.dropThrough(h, min(h.beforeBase.Seq, released), func(e *entry) bool {
-		passed := e.delivered.done() && !slices.ContainsFunc(h.leases, func(l lease) bool { return l.seq <= e.Header.Seq })
+		passed := e.delivered.done() && !h.leased(e.Header.Seq)
 		return !e.old || r.index.skipped(h, e.Header.Seq) || !passed && r.index.clock-e.Saved < min(r.window, shortHold)
 	})
 }
@@ -228,7 +228,7 @@ func (r *retention) Evidence(producer ident.Key) position.Evidence {
 	h := r.index.of(producer)
 	evidence := position.Evidence{
 		History: held{r, producer, alreadyLocked{}}, Network: r.network, Reach: r.atPeers[producer].Last,
-		Full: r.space.needsRoom(h), Acknowledged: r.Now(),
+		Full: r.space.needsRoom(h), Acknowledged: r.Now(), Downtime: r.index.downtime,
 	}
 	if h.latest != nil {
 		evidence.Reach = max(evidence.Reach, h.latest.Seq)

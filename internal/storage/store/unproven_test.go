@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -117,7 +118,7 @@ func TestAConsumerAheadOfAStoreThatItsUnreleasedBlocksFillMakesRoom(t *testing.T
 		st.Must(t, s.Consumers.Ack("app", st.Taken("", chain...)))
 		if length == 40 {
 			s.SetPeersRanges(map[ident.Key]store.PeersRange{st.Alice: {Last: 40}})
-			s.Verify(chain[31].Header) // an anchor will do
+			s.Verify(chain[31].Header, 0, 0) // an anchor will do
 		}
 		st.Must(t, s.Prune(3*st.Retention))
 		st.Save(t, s, 3*st.Retention, chain[8:15]...)
@@ -162,6 +163,28 @@ func TestANodeFarBehindAResetNetworkKeepsItsBlocksFromAnOldPosition(t *testing.T
 	}
 }
 
+func TestAPeerThatKeepsTheHistoryFromBeforeAResetMakesNoOldPositionReleaseNewBlocks(t *testing.T) {
+	wantKeptFromAnotherBranch(t, time.Minute)
+}
+
+// The node sees the same as when the reader's branch is its own, and must then make room.
+func TestAPositionFarAheadOnAYoungerBranchReleasesNothingOnAFullNode(t *testing.T) {
+	knownbug.Expect(t, "the count of unread blocks")
+	wantKeptFromAnotherBranch(t, 0)
+}
+
+// wantKeptFromAnotherBranch has a peer show a full store the last header of that branch, with an age.
+func wantKeptFromAnotherBranch(t *testing.T, age time.Duration) {
+	s, other, chain := small(t, memfs.New()), st.Extend(store.Position{Producer: st.Alice}, "another branch", 100), largeChain(10)
+	st.Must(t, s.Consumers.Create("app", nil))
+	st.Save(t, s, time.Second, chain...)
+	st.Must(t, s.Consumers.Ack("app", st.Taken("", other...)))
+	s.SetPeersRanges(map[ident.Key]store.PeersRange{st.Alice: {Last: 100}})
+	s.Verify(other[99].Header, age, time.Minute)
+	st.Must(t, s.Prune(3*st.Retention))
+	wantEqual(t, "the count of unread blocks", s.Count(st.Alice), 10)
+}
+
 func TestAFullStoreRemembersWhenItsConsumerAcknowledged(t *testing.T) {
 	disk, chain := memfs.New(), largeChain(40)
 	s := small(t, disk)
@@ -172,7 +195,7 @@ func TestAFullStoreRemembersWhenItsConsumerAcknowledged(t *testing.T) {
 	st.Must(t, s.Close())
 	for _, s := range []*store.Store{small(t, crashed), small(t, disk)} {
 		s.SetPeersRanges(map[ident.Key]store.PeersRange{st.Alice: {Last: 40}})
-		s.Verify(chain[39].Header)
+		s.Verify(chain[39].Header, 0, 0)
 		st.Must(t, s.Prune(3*st.Retention))
 		wantEqual(t, "the count of blocks", s.Count(st.Alice), 0)
 	}

@@ -2,7 +2,9 @@ package store
 
 import (
 	"slices"
+	"time"
 
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
@@ -29,12 +31,12 @@ func (s *Store) AwaitsHeader(header *block.Header) bool {
 	return found
 }
 
-// Verify shows a header to the consumers, for the next Prune. The caller has checked the signature.
-func (s *Store) Verify(header *block.Header) {
+// Verify shows a header to the consumers, for the next Prune. The caller has checked the signature. The age includes downtime.
+func (s *Store) Verify(header *block.Header, age time.Duration, now env.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range s.Consumers.Set {
-		c.Verify(header)
+		c.Verify(header, s.epoch+now+s.index.downtime(env.Never)-age)
 	}
 }
 

@@ -3,6 +3,7 @@ package stream_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -21,6 +22,19 @@ func TestRepeatsPushNoRealBranchOutOfAPosition(t *testing.T) {
 	r := readerOf(t, all).resume(holed)
 	r.repeats = 0
 	r.resume(storeWith(t, all...)).want(all, 0)
+}
+
+// The node holds the same if it is merely behind, and blocks 33 and 34 are the reader's own.
+func TestAForkBetweenAReadersAnchorsComesInTime(t *testing.T) {
+	knownbug.Expect(t, "never came")
+	var now time.Duration
+	other, r := signed(34, otherBytes(33, 34)), readerOf(t, signed(80))
+	f := stream.Follow(storeWith(t, other...), r.place())
+	f.ShareWaits(stream.NewWaits(func() time.Duration { return now }, func() bool { return true }))
+	r.drain(f)
+	now += stream.Patience
+	r.drain(f)
+	r.want(other, 0)
 }
 
 // The node saw the side branch only up to block 4, and the reader took it up to block 6.

@@ -1,0 +1,31 @@
+# A peer with the old history let an old acknowledgement release new blocks
+
+**Found by** reading the stated limits (a model), and reproduced in a test of the store.
+
+## How it showed
+
+A network is reset under its old name. A full node gets an acknowledgement from before the reset, and asks its peers for a header that matches it. One that kept the old history has it, and the node dropped ten unread blocks.
+
+## Cause
+
+A matching header shows that the position is genuine, not that the node's blocks are its ancestors.
+
+## Fix
+
+No block is younger than its descendant. A header now vouches only for the blocks that were published no later than itself, by the age that the peer gives. Both times count downtime, which the comparison with the acknowledgement had left out too.
+
+## Test
+
+`TestAPeerThatKeepsTheHistoryFromBeforeAResetMakesNoOldPositionReleaseNewBlocks`.
+
+## Other options, and wrong guesses
+
+**Still open:** the reader's branch is the younger one, or the peer has only its last header, with no age (`TestAPositionFarAheadOnAYoungerBranchReleasesNothingOnAFullNode`).
+
+Take two runs. In both a node holds blocks 1 to 10, which fill its disk, and is away beyond the retention while a reader goes on to 100 elsewhere. In the second, that reader's 9 and 10 are other versions. The headers from 11 on have expired everywhere, and a lineage is a hash, so the node sees the same in both. If it keeps the blocks, it stays full in the first run, which is plain use: an application that acknowledges on every node and reads from one. If it drops them, it loses two in the second.
+
+Left to try: where peers still have the headers in between, walk them down from the lowest anchor. That needs no room on the disk. It helps only in the half hour between the window's end and the retention's.
+
+## Cost
+
+A peer that gives too high an age keeps a full node's blocks until the next acknowledgement.

@@ -64,7 +64,7 @@ func (b *Book) conclude(e entry, saved bool) {
 	case saved:
 		e.unsaved = false
 		b.record(e)
-	case e.request == "":
+	case e.request == requestSum{}:
 		b.record(disowned)
 	default:
 		b.file.displaced++
@@ -78,10 +78,10 @@ func (b *Book) settleAtStart() {
 	b.lock()
 	defer b.unlock()
 	for _, l := range b.keys {
-		for _, e := range slices.Clone(l.entries) {
+		for e := range l.all {
 			if e.unsaved {
 				made := func(h *block.Header) bool { return ContentOf(h) == e.Content && b.store.MadeHere(h) }
-				b.conclude(*e, slices.ContainsFunc(b.store.Versions(e.Producer, e.seq), made))
+				b.conclude(e, slices.ContainsFunc(b.store.Versions(e.Producer, e.seq), made))
 			}
 		}
 	}

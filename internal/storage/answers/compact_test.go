@@ -15,7 +15,7 @@ func TestALargeFileIsRewrittenWithoutHoldingUpTheBook(t *testing.T) {
 	const last = 3 * spareLines
 	fill := func(request string) {
 		for seq := uint64(2); seq <= last; seq++ {
-			s.record(entry{Content: content(seq), seq: seq, request: request + fmt.Sprint(seq), made: s.clock()})
+			s.record(entry{Content: content(seq), seq: seq, request: sumOf(request + fmt.Sprint(seq)), made: s.clock()})
 		}
 	}
 	s.lock()
@@ -46,8 +46,8 @@ func TestALargeFileIsRewrittenWithoutHoldingUpTheBook(t *testing.T) {
 	}
 	s.reopen()
 	for seq := uint64(2); seq <= last; seq++ {
-		if e, _ := s.ledgerOf(key).find(content(seq), seq); e.request != fmt.Sprint("c", seq) {
-			t.Fatalf("block %d has the ID %q", seq, e.request)
+		if e, _ := s.ledgerOf(key).find(content(seq), seq); e.request != sumOf(fmt.Sprint("c", seq)) {
+			t.Fatalf("block %d has an ID with the sum %x", seq, e.request)
 		}
 	}
 }

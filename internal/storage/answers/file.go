@@ -43,12 +43,14 @@ type line struct {
 	Label    []byte     `json:"label,omitempty"` // which need not be UTF-8
 	Seq      uint64     `json:"seq"`
 	// State is stateConfirmed or not. Earlier releases wrote other values too.
-	State     int           `json:"told,omitempty"`
-	Witnessed bool          `json:"witnessed,omitempty"`
-	Request   string        `json:"request,omitempty"`
-	Unsaved   bool          `json:"unsaved,omitempty"`
-	AboveHole bool          `json:"above_hole,omitempty"`
-	Clock     time.Duration `json:"clock,omitempty"`
+	State     int  `json:"told,omitempty"`
+	Witnessed bool `json:"witnessed,omitempty"`
+	// RequestSum implies Witnessed, which is then left out: earlier releases know only Request, and so call a retry ambiguous.
+	RequestSum []byte        `json:"request_sum,omitempty"`
+	Request    string        `json:"request,omitempty"`
+	Unsaved    bool          `json:"unsaved,omitempty"`
+	AboveHole  bool          `json:"above_hole,omitempty"`
+	Clock      time.Duration `json:"clock,omitempty"`
 	// Made is the same moment in seconds since 1970. Earlier releases know only that.
 	Made int64 `json:"made,omitempty"`
 }
@@ -58,7 +60,10 @@ const stateConfirmed = 4
 func (b *Book) sealed(e *entry) []byte {
 	l := line{
 		Producer: e.Producer, Hash: e.Hash, Label: []byte(e.Label), Seq: e.seq,
-		Witnessed: e.witnessed, Request: e.request, Unsaved: e.unsaved, AboveHole: e.aboveHole, Clock: e.made,
+		Witnessed: e.witnessed, Unsaved: e.unsaved, AboveHole: e.aboveHole, Clock: e.made,
+	}
+	if e.request != (requestSum{}) {
+		l.RequestSum, l.Witnessed = e.request[:], false
 	}
 	if e.made != 0 {
 		l.Made = time.Now().Add(e.made - b.clock()).Unix()
@@ -74,9 +79,11 @@ func (b *Book) entryOf(l line) entry {
 		l.Clock = b.clock() - time.Since(time.Unix(l.Made, 0))
 	}
 	made := min(l.Clock, b.clock()) // the store may be a new or a restored one
+	request := sumOf(l.Request)
+	copy(request[:], l.RequestSum)
 	return entry{
 		Content: Content{l.Producer, l.Hash, string(l.Label)}, seq: l.Seq, confirmed: l.State == stateConfirmed,
-		witnessed: l.Witnessed, request: l.Request, unsaved: l.Unsaved, aboveHole: l.AboveHole, made: made,
+		witnessed: l.Witnessed || l.RequestSum != nil, request: request, unsaved: l.Unsaved, aboveHole: l.AboveHole, made: made,
 	}
 }
 
@@ -100,7 +107,7 @@ func (b *Book) load(text []byte) error {
 		b.file.lines++
 	}
 	for _, l := range b.keys {
-		b.file.kept += len(l.entries)
+		b.file.kept += len(l.slots)
 	}
 	b.file.stale = len(whole) < len(text)
 	return nil
@@ -260,13 +267,11 @@ func (b *Book) rewrite() error {
 func (b *Book) retained() (all []entry) {
 	for _, l := range b.keys {
 		l.removeIf(b.expired)
-		all = slices.Grow(all, len(l.entries)+1)
+		all = slices.Grow(all, len(l.slots)+1)
 		if b.recent(l.unseen.made) {
 			all = append(all, l.unseen)
 		}
-		for _, e := range l.entries {
-			all = append(all, *e)
-		}
+		all = slices.AppendSeq(all, l.all)
 	}
 	b.file.kept, b.file.lines = len(all), len(all)
 	return all

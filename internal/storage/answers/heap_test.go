@@ -1,12 +1,12 @@
 package answers
 
 import (
-	"crypto/sha256"
+	"errors"
 	"fmt"
 	"runtime"
 	"testing"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 )
 
 func liveHeap() int64 {
@@ -18,14 +18,15 @@ func liveHeap() int64 {
 
 // A retained block may cost 500 bytes of heap, of which a replica needs 413.
 func TestAnEntryFitsInWhatARetainedBlockMayCost(t *testing.T) {
-	knownbug.Expect(t, "bytes of heap")
 	const blocks, allowed = 40_000, 500 - 413
-	l, before := newShelf(t).ledgerOf(key), liveHeap()
-	for seq := range uint64(blocks) {
-		id := fmt.Sprintf("%032x", seq)
-		l.put(entry{Content: Content{Producer: key, Hash: sha256.Sum256([]byte(id))}, seq: seq + 1, request: id, witnessed: true})
+	s, chain := newShelf(t), st.Chain(key, blocks)
+	must(t, errors.Join(s.store.SaveAll(chain, 0)...))
+	l, before := s.ledgerOf(key), liveHeap()
+	for _, item := range chain {
+		l.put(entry{Content: ContentOf(item.Header), seq: item.Header.Seq, request: sumOf(fmt.Sprintf("%032x", item.Header.Seq)), witnessed: true})
 	}
-	if each := (liveHeap() - before) / blocks; each > allowed {
-		t.Errorf("each of %d entries takes %d bytes of heap", len(l.entries), each)
+	if each := (liveHeap() - before) / blocks; each > allowed || len(l.slots) != blocks {
+		t.Errorf("each of %d entries takes %d bytes of heap", len(l.slots), each)
 	}
+	runtime.KeepAlive(chain)
 }

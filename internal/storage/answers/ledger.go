@@ -3,9 +3,12 @@ package answers
 import (
 	"bytes"
 	"cmp"
-	"hash/maphash"
+	"math"
 	"slices"
+	"sort"
 	"time"
+
+	"github.com/tidwall/btree"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -22,14 +25,19 @@ type Content struct {
 // ContentOf returns the content of a block.
 func ContentOf(h *block.Header) Content { return Content{h.Producer, h.Hash, h.Label} }
 
+// header returns a stand-in for that of a block with this content.
+func (c Content) header(seq uint64) block.Header {
+	return block.Header{Producer: c.Producer, Seq: seq, Hash: c.Hash, Label: c.Label}
+}
+
 // entry is one content at one number. It is made before the block is signed, so the block may not exist.
 type entry struct {
 	Content
 	seq uint64
 	// made is when the entry was made, by the store's clock, or 0 if that is not known.
 	made time.Duration
-	// request is the ID of the request that made the block, if it had one.
-	request string
+	// request stands for the ID of the request that made the block, if it had one.
+	request requestSum
 	// witnessed says that the book saw that request.
 	witnessed bool
 	// elsewhere says that another node has signed the block. It is not stored.
@@ -51,57 +59,61 @@ func (b *Book) recent(made time.Duration) bool {
 // clock returns the time for a new entry. It stands while the node is down, which can only lengthen a doubt.
 func (b *Book) clock() time.Duration { return max(b.store.Clock(), 1) }
 
-func compareEntries(a, b *entry) int {
-	return cmp.Or(cmp.Compare(a.seq, b.seq), bytes.Compare(a.Hash[:], b.Hash[:]), cmp.Compare(a.Label, b.Label))
-}
-
-// query picks some of the entries with one content, or of all if that is zero.
+// query picks the entries that have a trait, and the ID or content that this trait goes by.
 type query struct {
 	Content
 	trait trait
-	id    string // with madeByID
+	id    requestSum // with madeByID
 }
 
 type trait uint8
 
 const (
-	madeByID trait = iota
+	madeByID      trait = iota
+	madeElsewhere       // whatever its content
 	unwitnessed
-	madeElsewhere
 	unreturned
 	returned
+	traitCount
 )
 
-// queries returns those that pick the entry.
-func (e *entry) queries() (all []query) {
-	if e.request != "" {
-		all = append(all, query{trait: madeByID, id: e.request})
+func (e *entry) traits() [traitCount]bool {
+	return [...]bool{
+		madeByID: e.request != requestSum{}, madeElsewhere: e.elsewhere, unwitnessed: !e.witnessed, unreturned: !e.returned, returned: e.returned,
 	}
-	if !e.witnessed {
-		all = append(all, query{Content: e.Content, trait: unwitnessed})
-	}
-	if e.elsewhere {
-		all = append(all, query{trait: madeElsewhere})
-	}
-	if e.returned {
-		all = append(all, query{Content: e.Content, trait: returned})
-	} else {
-		all = append(all, query{Content: e.Content, trait: unreturned})
-	}
-	return all
 }
 
-var seed = maphash.MakeSeed()
+// compare orders slots by what a query with this trait names.
+func (t trait) compare(a, b *slot) int {
+	switch t {
+	case madeByID:
+		return bytes.Compare(a.request[:], b.request[:])
+	case madeElsewhere:
+		return 0
+	default:
+		return byContent(a, b)
+	}
+}
 
-func (q query) digest() uint64 { return maphash.Comparable(seed, q) }
+func byContent(a, b *slot) int {
+	return cmp.Or(bytes.Compare(a.Hash[:], b.Hash[:]), cmp.Compare(a.Label, b.Label))
+}
+
+func byNumber(a, b *slot) int {
+	if a.Seq != b.Seq {
+		return cmp.Compare(a.Seq, b.Seq)
+	}
+	return byContent(a, b)
+}
 
 // ledger is what the book knows of one key. A chain of empty blocks can have half a million entries with one
 // content, so no lookup walks them.
 //
-// Invariant: index lists each entry under the digest of each of its queries, and nowhere else. All lists are sorted.
+// Invariant: each slot is in the index of each of its entry's traits, and in no other.
 type ledger struct {
-	entries []*entry
-	index   map[uint64][]*entry
+	store *store.Store
+	slots []*slot // byNumber
+	index [traitCount]*btree.BTreeG[*slot]
 
 	// unseen stands for all blocks up to its number, of which the book knows nothing. It has no hash.
 	unseen    entry
@@ -111,31 +123,68 @@ type ledger struct {
 	unsettled []unsettled    // in order
 }
 
+func newLedger(blocks *store.Store) *ledger {
+	l := &ledger{store: blocks}
+	for t := range traitCount {
+		less := func(a, b *slot) bool {
+			order := t.compare(a, b)
+			return order < 0 || order == 0 && byNumber(a, b) < 0
+		}
+		l.index[t] = btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})
+	}
+	return l
+}
+
+func (l *ledger) search(c Content, seq uint64) (int, bool) {
+	header := c.header(seq)
+	wanted := slot{Header: &header}
+	return sort.Find(len(l.slots), func(i int) int { return byNumber(&wanted, l.slots[i]) })
+}
+
 // find returns a copy of an entry, or a blank one with that content and number.
 func (l *ledger) find(c Content, seq uint64) (entry, bool) {
-	blank := entry{Content: c, seq: seq}
-	if i, found := slices.BinarySearchFunc(l.entries, &blank, compareEntries); found {
-		return *l.entries[i], true
+	if i, found := l.search(c, seq); found {
+		return l.slots[i].entry(), true
 	}
-	return blank, false
+	return entry{Content: c, seq: seq}, false
+}
+
+// all yields copies of the entries that there were at the call, by number.
+func (l *ledger) all(yield func(entry) bool) {
+	for _, s := range slices.Clone(l.slots) {
+		if !yield(s.entry()) {
+			return
+		}
+	}
 }
 
 // last returns the number of the highest entry that a query picks and that passes a test, or zero.
-func (l *ledger) last(q query, test func(*entry) bool) uint64 {
-	for _, e := range slices.Backward(l.index[q.digest()]) {
-		if slices.Contains(e.queries(), q) && test(e) {
-			return e.seq
+func (l *ledger) last(q query, test func(entry) bool) (seq uint64) {
+	top := &slot{Header: new(q.header(math.MaxUint64)), request: q.id}
+	l.index[q.trait].Descend(top, func(s *slot) bool {
+		picked := q.trait.compare(s, top) == 0
+		if picked && test(s.entry()) {
+			seq = s.Seq
 		}
-	}
-	return 0
+		return picked && seq == 0
+	})
+	return seq
 }
 
 // put adds an entry, in place of any with its content and number.
 func (l *ledger) put(e entry) {
 	l.remove(e.Content, e.seq)
-	l.entries = with(l.entries, &e)
-	for _, q := range e.queries() {
-		l.index[q.digest()] = with(l.index[q.digest()], &e)
+	header := l.store.Find(e.Producer, e.seq, e.Hash)
+	if header == nil || header.Label != e.Label {
+		header = new(e.header(e.seq))
+	}
+	s := e.slot(header)
+	i, _ := l.search(e.Content, e.seq)
+	l.slots = slices.Insert(l.slots, i, s)
+	for t, has := range e.traits() {
+		if has {
+			l.index[t].Set(s)
+		}
 	}
 	if e.confirmed && e.seq >= l.confirmed.Seq {
 		l.confirmed = store.Position{Producer: e.Producer, Seq: e.seq, Hash: e.Hash}
@@ -143,38 +192,27 @@ func (l *ledger) put(e entry) {
 }
 
 func (l *ledger) remove(c Content, seq uint64) {
-	e, _ := l.find(c, seq)
-	l.entries = without(l.entries, &e)
-	for _, q := range e.queries() {
-		if rest := without(l.index[q.digest()], &e); len(rest) > 0 {
-			l.index[q.digest()] = rest
-		} else {
-			delete(l.index, q.digest())
+	i, found := l.search(c, seq)
+	if !found {
+		return
+	}
+	e := l.slots[i].entry()
+	for t, has := range e.traits() {
+		if has {
+			l.index[t].Delete(l.slots[i])
 		}
+	}
+	if i == 0 { // entries expire from the front, which must not move all the others
+		l.slots[0], l.slots = nil, l.slots[1:]
+	} else {
+		l.slots = slices.Delete(l.slots, i, i+1)
 	}
 }
 
-func (l *ledger) removeIf(test func(*entry) bool) {
-	for _, e := range slices.Clone(l.entries) {
+func (l *ledger) removeIf(test func(entry) bool) {
+	for e := range l.all {
 		if test(e) {
 			l.remove(e.Content, e.seq)
 		}
 	}
-}
-
-func with(sorted []*entry, e *entry) []*entry {
-	i, _ := slices.BinarySearchFunc(sorted, e, compareEntries)
-	return slices.Insert(sorted, i, e)
-}
-
-func without(sorted []*entry, e *entry) []*entry {
-	i, found := slices.BinarySearchFunc(sorted, e, compareEntries)
-	switch {
-	case !found:
-		return sorted
-	case i == 0: // entries expire from the front, which must not move all the others
-		sorted[0] = nil
-		return sorted[1:]
-	}
-	return slices.Delete(sorted, i, i+1)
 }

@@ -94,10 +94,10 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (seq uint64,
 
 // choose numbers a request that gave no number. It gives a new one only if nothing points to an earlier try.
 func (b *Book) choose(l *ledger, r Request, next uint64, latest *block.Header) (uint64, error) {
-	retained := func(e *entry) bool { return e.seq < next && b.mayExist(e, latest) }
+	retained := func(e entry) bool { return e.seq < next && b.mayExist(e, latest) }
 	alike := func(t trait) uint64 { return l.last(query{Content: r.Content, trait: t}, retained) }
-	sameID := query{trait: madeByID, id: r.ID}
-	if own := l.last(sameID, func(e *entry) bool { return e.Content == r.Content && retained(e) }); own != 0 {
+	sameID := query{trait: madeByID, id: sumOf(r.ID)}
+	if own := l.last(sameID, func(e entry) bool { return e.Content == r.Content && retained(e) }); own != 0 {
 		isLatest := latest != nil && own == latest.Seq
 		if own < b.store.Base(r.Producer) && b.store.Find(r.Producer, own, r.Hash) == nil && !isLatest {
 			return 0, &AmbiguousError{own, next} // the node cannot see whether that try became a block
@@ -178,7 +178,7 @@ func (b *Book) reserve(l *ledger, r Request, seq uint64) {
 	if l.accounted == seq-1 && !r.Behind { // the rest of a group counts once it is saved
 		l.accounted = seq
 	}
-	if failed, _ := l.find(r.Content, seq); failed.request != "" && failed.request != r.ID {
+	if failed, _ := l.find(r.Content, seq); failed.request != (requestSum{}) && failed.request != sumOf(r.ID) {
 		b.file.displaced++
 	}
 	if r.ID != "" {
@@ -189,7 +189,7 @@ func (b *Book) reserve(l *ledger, r Request, seq uint64) {
 		l.unsettled = append(l.unsettled, unsettled{r.Content, seq, r.Attempt})
 	}
 	b.record(entry{
-		Content: r.Content, seq: seq, made: b.clock(), request: r.ID,
+		Content: r.Content, seq: seq, made: b.clock(), request: sumOf(r.ID),
 		witnessed: true, unsaved: r.Attempt != nil, aboveHole: l.accounted < seq,
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -121,4 +122,31 @@ func TestFollowRemovesTheFilesThatAKilledRunLeftHalfWritten(t *testing.T) {
 	if survivesARun() {
 		t.Error("the file is still there")
 	}
+}
+
+func TestFollowEndsAtASignalThoughNobodyReadsItsLines(t *testing.T) {
+	t.Parallel()
+	m, out := nodetest.Running(t, 1)[0], t.TempDir()
+	m.Serve()
+	id := m.MustPublish(nodetest.Random(10))
+	unread, full, err := os.Pipe()
+	must(t, err)
+	defer unread.Close()
+	defer full.Close()
+	raw, err := full.SyscallConn()
+	must(t, err)
+	must(t, raw.Control(func(fd uintptr) {
+		for err == nil {
+			_, err = syscall.Write(int(fd), make([]byte, 512))
+		}
+	}))
+	follow := exec.CommandContext(nodetest.Context(t), "larkcast", "follow", "--data", m.Config.DataDir, "--out", out)
+	follow.Stdout = full
+	must(t, follow.Start())
+	nodetest.Until(t, "the body is saved", func() bool {
+		_, err := os.Stat(filepath.Join(out, id.Producer.String()+"-1"))
+		return err == nil
+	})
+	must(t, follow.Process.Signal(syscall.SIGTERM))
+	must(t, follow.Wait())
 }

@@ -3,10 +3,18 @@ package daemon
 import (
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 )
 
 // Memory is what a node's Go runtime keeps within by default. With the program itself that is under 512 MB.
 const Memory = 400 << 20
+
+// gcPercent returns the collector's setting from before the first limit.
+var gcPercent = sync.OnceValue(func() int64 {
+	percent := debug.SetGCPercent(100)
+	debug.SetGCPercent(percent)
+	return int64(percent)
+})
 
 // limitMemory has the collector run early enough to keep the process within least bytes. Left alone, it lets garbage
 // grow as large as what is in use. A node that needs more than that, as for blocks of 16 MiB, gets a quarter on
@@ -20,8 +28,8 @@ func limitMemory(least, pool int64) {
 	metrics.Read(used)
 	need := int64(used[0].Value.Uint64() + used[1].Value.Uint64())
 	debug.SetMemoryLimit(memoryLimit(least, need))
-	if pool > 0 && need > 0 {
-		debug.SetGCPercent(int(100 * (need - min(need, pool)*7/8) / need))
+	if need > 0 && gcPercent() > 0 {
+		debug.SetGCPercent(int(gcPercent() * (need - min(need, pool)*7/8) / need))
 	}
 }
 

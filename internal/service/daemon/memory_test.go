@@ -47,4 +47,7 @@ func TestAPoolDoesNotDrawItsOwnSizeInGarbage(t *testing.T) {
 		t.Errorf("with %d MiB in use, the heap may grow to %d", live>>20, goal>>20)
 	}
 	runtime.KeepAlive(pool)
+	if limitMemory(Memory, 0); debug.SetGCPercent(100) != 100 {
+		t.Error("the collector stays eager after the pool has emptied")
+	}
 }

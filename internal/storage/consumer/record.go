@@ -31,6 +31,14 @@ func (l list) parse() []position.Mark {
 	return append(old, marks...)
 }
 
+func (r *Record) marks() []position.Mark {
+	marks := r.parse()
+	for _, p := range r.Format1 {
+		marks = append(marks, position.Old(p))
+	}
+	return marks
+}
+
 // Record returns what is to be stored of an acknowledgement.
 func (a Ack) Record() Record {
 	return Record{Name: a.name, list: listOf(a.to), Fallbacks: listOf(a.fallbacks), At: a.at}
@@ -60,10 +68,7 @@ func Named(records []Record) Set {
 // node the last ones may lie ahead of the blocks, and an earlier one is then the fallback.
 func (all Set) Replay(records []Record, node Node) {
 	for _, r := range records {
-		c, to := all[r.Name], r.parse()
-		for _, p := range r.Format1 {
-			to = append(to, position.Old(p))
-		}
+		c, to := all[r.Name], r.marks()
 		c.created = max(c.created, r.Created)
 		c.move(to, slices.Concat(r.Fallbacks.parse(), c.fallbacksFor(to, node)), r.At)
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -52,6 +54,26 @@ func Open(disk vfs.FS, files map[string]int64, small *state.Files, node Node, mu
 		_ = r.mark() // earlier releases made no marker; on a full disk the next start tries again
 	}
 	return r, err
+}
+
+// PassedAtOpen returns a function that gives the number up to which all stored consumers have acknowledged a producer's
+// blocks. After Replay that is every number.
+func (r *Registry) PassedAtOpen() func(ident.Key) uint64 {
+	all := map[string]position.Marks{}
+	for _, record := range r.loaded {
+		if all[record.Name] == nil {
+			all[record.Name] = position.Marks{}
+		}
+		all[record.Name].Advance(record.marks()...)
+	}
+	consumers := slices.Collect(maps.Values(all))
+	return func(producer ident.Key) uint64 {
+		passed := uint64(position.MaxSeq)
+		for _, marks := range consumers {
+			passed = min(passed, marks[producer].Seq)
+		}
+		return passed
+	}
 }
 
 // Replay brings back what the consumers have acknowledged, once the node has loaded its blocks.

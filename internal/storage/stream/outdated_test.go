@@ -1,6 +1,7 @@
 package stream_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -93,4 +94,45 @@ func TestAConsumerBelowTheHistoryHasItsBlocksFetchedWithoutAStream(t *testing.T)
 	}
 	st.Must(t, s.Consumers.Delete("app"))
 	expectWanted(t, s)
+}
+
+func TestAnOldBackupRepeatsOnlyWhatItsConsumerKeeps(t *testing.T) {
+	items, disk := signed(520), memfs.New()
+	s := openAt(t, disk, 0)
+	st.Save(t, s, time.Second, items[:100]...)
+	st.Must(t, s.Consumers.Create("app", reached(t, items[:90])))
+	st.Must(t, s.Close())
+	s = openAt(t, disk, 24*time.Hour)
+	st.Must(t, s.BeginAfter(st.After(items[499])))
+	st.Save(t, s, time.Second, items[500:]...)
+	for _, s := range []*store.Store{s, openAt(t, disk.Clone(), 25*time.Hour)} {
+		r := readerOf(t, items)
+		r.drain(overdue(s, r.place()))
+		r.want(items, 10)
+	}
+}
+
+// The consumers' file is copied, the consumer goes on and the node prunes, and then the other files are copied.
+func TestTheBackupOfARunningNodeKeepsWhatItsCopyOfAConsumerNeeds(t *testing.T) {
+	items, disk := signed(100), memfs.New()
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, items...)
+	st.Must(t, s.Consumers.Create("app", reached(t, items[:10])))
+	files, err := disk.List()
+	st.Must(t, err)
+	copied, err := disk.Read("consumers.log", 0, int(files["consumers.log"]))
+	st.Must(t, err)
+	st.Must(t, s.Consumers.Ack("app", reached(t, items[:60])))
+	st.Must(t, s.Prune(st.Retention))
+	backup := disk.Clone()
+	st.Must(t, errors.Join(backup.Remove("consumers.log"), backup.Remove("consumers.expected")))
+	file, err := backup.Append("consumers.log")
+	st.Must(t, err)
+	_, err = file.Write(copied)
+	st.Must(t, errors.Join(err, file.Close()))
+	s = st.Open(t, backup)
+	st.Must(t, s.Prune(st.Retention))
+	if readerOf(t, items[:10]).resume(s).want(items, 0); s.Count(st.Alice) != 90 {
+		t.Errorf("the restored node has %v", s.Ranges(st.Alice))
+	}
 }

@@ -19,6 +19,12 @@ func slowStart(w *world, rate int) (n *node, early []string) {
 	return n, early
 }
 
+// lag has the node get a processor only so often.
+func (n *node) lag(late time.Duration) {
+	n.late = late
+	n.env.Every(5*time.Millisecond, func() {}) // so that its timers show it
+}
+
 // muteAll has every node answer polls and pass on no vote, or ends that.
 func (w *world) muteAll(muted bool) {
 	for _, n := range w.nodes {
@@ -39,6 +45,7 @@ func TestANodeThatIsSlowToJoinGetsEveryVoteSinceJustBeforeItsStart(t *testing.T)
 	const rate = 100
 	w := newWorld(t, 4, 0, func(w *world) { w.network.Limits.VotesPerSecond = rate })
 	n, early := slowStart(w, rate)
+	n.lag(2 * busyLag)
 	n.reaches = func(*node) bool { return false }
 	cast := w.vote(w.nodes[:1], rate, 15*time.Second)
 	n.reaches, n.unready = nil, false
@@ -55,6 +62,7 @@ func TestOwedVotesThatComeAfterTheyWereCountedAreRegainedAndNoOtherNodeCountsThe
 	t.Parallel()
 	w := newWorld(t, 3, 0)
 	n, _ := slowStart(w, 1)
+	n.lag(2 * busyLag)
 	w.run(time.Second)
 	w.muteAll(true)
 	var cast []string
@@ -135,24 +143,24 @@ func TestTheLongestTalliesFitInADatagram(t *testing.T) {
 	}
 }
 
-func TestANodeIsOwedVotesUntilItIsReadyAndNoLongerLags(t *testing.T) {
+func TestANodeIsOwedVotesFromAfterItsStartOnlyWhileItIsShortOfCPU(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		unready     bool
 		late, after time.Duration
 		delivered   int
 	}{
-		"ready":        {after: Window},
-		"lagging":      {late: 100 * time.Millisecond, after: Window, delivered: 1},
-		"unready":      {unready: true, after: retention + Window, delivered: 1},
-		"ever unready": {unready: true, after: longestJoin},
+		"ready":               {after: Window},
+		"lagging":             {late: 100 * time.Millisecond, after: Window, delivered: 1},
+		"unready":             {unready: true, after: retention + Window},
+		"unready and lagging": {unready: true, late: 100 * time.Millisecond, after: retention + Window, delivered: 1},
+		"ever unready":        {unready: true, late: 100 * time.Millisecond, after: longestJoin},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 3, 0)
 			n, _ := slowStart(w, 1)
-			n.late = c.late
-			n.env.Every(5*time.Millisecond, func() {}) // so that its timers show the lag
+			n.lag(c.late)
 			w.run(2 * time.Second)
 			n.unready = c.unready
 			w.run(c.after)
@@ -173,16 +181,17 @@ func TestARunningNodeThatFallsBehindForWantOfCPUIsOwedVotesAgain(t *testing.T) {
 		late      time.Duration
 		delivered int
 	}{
-		"unready":             {unready: true},
-		"lagging":             {late: 100 * time.Millisecond},
-		"unready and lagging": {unready: true, late: 100 * time.Millisecond, delivered: 1},
-		"lagging heavily":     {late: 2 * rejoinLag, delivered: 1},
+		"unready":                    {unready: true},
+		"lagging":                    {late: 100 * time.Millisecond},
+		"unready and lagging":        {unready: true, late: 100 * time.Millisecond, delivered: 1},
+		"unready and hardly lagging": {unready: true, late: busyLag / 2},
+		"lagging heavily":            {late: 2 * rejoinLag, delivered: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 3, 0)
 			n := w.nodes[2]
-			n.env.Every(5*time.Millisecond, func() {}) // so that its timers show the lag
+			n.lag(0)
 			w.run(retention + Window)
 			n.reaches = func(*node) bool { return false }
 			cast := w.vote(w.nodes[:1], 10, time.Second)

@@ -8,25 +8,24 @@ import (
 )
 
 // A node that starts has its link and its processors full of handshakes and old blocks, for a time that it does not control.
-// So the votes from a quickRestart before its start until it has joined are owed to it, and do not expire with the window.
+// So the votes from a quickRestart before its start are owed to it, like those for which it has no CPU. They do not expire with the window.
 //
 // Invariant: a node asks for an owed vote, and takes it, for as long as its peers keep it. See journal/votes-restart.md.
 
-// join extends the owed votes up to now, until the node is ready and has time for them. One that later falls behind
-// for want of CPU, as when a whole machine returns from a partition, joins again. It is then owed all that its tallies cover.
+// join extends the owed votes up to now while the node is short of CPU, as when a whole machine starts or returns from a partition.
+// It is then owed all that its tallies cover. A node that is merely cut off, or unready, keeps to the window.
 func (w *window) join(ready bool) {
 	ran, lag := w.env.Now()-w.started, w.env.Lag()
-	if w.joined && (lag >= rejoinLag || lag > 0 && !ready) {
-		w.joined = false
-		if first, end := w.owed(); first >= end {
-			w.owedFrom = max(w.owedFrom, ran-Window-grace)
-		} else { // what is still owed stays so
-			w.owedFrom = max(w.owedFrom, ran-retention)
-		}
+	wasJoined := w.joined
+	if w.joined = lag < busyLag || lag < rejoinLag && ready && wasJoined; w.joined {
+		return
 	}
-	if !w.joined {
-		w.owedUntil, w.joined = min(ran, w.owedFrom+longestJoin), ready && lag == 0
+	if first, end := w.owed(); wasJoined && first >= end {
+		w.owedFrom = max(w.owedFrom, ran-Window-grace)
+	} else if wasJoined { // what is still owed stays so
+		w.owedFrom = max(w.owedFrom, ran-retention)
 	}
+	w.owedUntil = min(ran, w.owedFrom+longestJoin)
 }
 
 // owed returns the slots from first up to, but without, end that are owed and may still be kept. Later there are none.

@@ -13,7 +13,7 @@ import (
 // Invariant: a node asks for an owed vote, and takes it, for as long as its peers keep it. See journal/votes-restart.md.
 
 // join extends the owed votes up to now while the node is short of CPU, as when a whole machine starts or returns from a partition.
-// It is then owed all that its tallies cover. A node that is merely cut off, or unready, keeps to the window.
+// It is owed those that were in the window when that began. A node that is merely cut off, or unready, keeps to the window.
 func (w *window) join(ready bool) {
 	ran, lag := w.env.Now()-w.started, w.env.Lag()
 	wasJoined := w.joined
@@ -21,7 +21,7 @@ func (w *window) join(ready bool) {
 		return
 	}
 	if first, end := w.owed(); wasJoined && first >= end {
-		w.owedFrom = max(w.owedFrom, ran-Window-grace)
+		w.owedFrom = max(w.owedFrom, ran-Window-lag)
 	} else if wasJoined { // what is still owed stays so
 		w.owedFrom = max(w.owedFrom, ran-retention)
 	}

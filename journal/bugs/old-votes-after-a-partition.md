@@ -18,6 +18,7 @@ Votes from after the start are owed only from a lag of 50 ms, at which the node 
 ## Test
 
 `TestANodeIsOwedVotesFromAfterItsStartOnlyWhileItIsShortOfCPU` and `TestARunningNodeThatFallsBehindForWantOfCPUIsOwedVotesAgain` each have a case that failed without the fix.
+The check then held on the traced seed, with a load that left the nodes time. On cores that are overloaded, it can still fail.
 
 ## What must stay
 

@@ -18,6 +18,8 @@ No rule can do all three: keep each of n parts free, let one key go beyond its p
 
 ## Changes of members
 
+The kept parts of this section, and the limit on a joiner below, were [later replaced](changes-of-producers.md).
+
 The first version worked every part out from today's lists: the producers divided what closed keys left, and late blocks shared the part of one more producer. A tester broke it three times:
 [a replacement halved an honest key's part](bugs/replacing-a-key-stops-the-other.md), [a closed key's own history no longer fitted](bugs/key-change-strands-returner.md), and [the pool was half of the disk](bugs/removed-key-fills-every-disk.md).
 
@@ -40,7 +42,6 @@ A larger pool would hold a longer partition's blocks, and give a thief more. On 
 
 **A joiner, and a closed history of over half its room.** A node that never saved a block of the key as a producer's does not know its part. At half the room, an honest history that is about to end looks like a
 [greedy backlog](bugs/retired-key-fills-disk.md), and taking either comes out of the producer's half. The live key is preferred: the closed one's further blocks wait, other nodes hold them, and a larger limit brings them.
-Expected failure: `TestAJoinerTakesARetiredHistoryOfOverHalfItsRoom`.
 
 **A key that stays, and a new one.** Beside a removed key that holds half, two halves do not fit. The one that stayed gets three eighths, and the new one at least one.
 

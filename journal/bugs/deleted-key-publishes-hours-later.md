@@ -18,7 +18,7 @@ A start without the file `listed`, as at an upgrade, counts from the key's last 
 
 ## Test
 
-`TestALongStopAcrossARemovalGivesTheKeyNoNewHour`, `TestADeletedKeyIsAFormerOneOnlyWhileItsBlocksMayBeOwed`.
+`TestALongStopAcrossARemovalGivesTheKeyNoNewHour`. Forgetting the key was [later replaced](forgotten-key-hangs-its-reader.md).
 
 ## Cost
 

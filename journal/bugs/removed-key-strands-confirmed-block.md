@@ -13,7 +13,7 @@ A witness counted only for as many blocks as the key could have made until 10 s 
 ## Fix
 
 The ceiling grows at the key's rate until the deadline. All that former keys add after their removals shares [one pool](../disk-shares.md). A partition that outlasts the deadline still excludes blocks, with `block_excluded`:
-nothing tells them from blocks that a thief has just signed. `TestABlockConfirmedBehindAPartitionThatOutlastsTheRemovalsHourSpreads` is expected to fail.
+nothing tells them from blocks that a thief has just signed. [Most of that was fixed later](partition-outlasts-the-removals-hour.md).
 
 ## Test
 

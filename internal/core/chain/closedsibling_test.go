@@ -18,17 +18,24 @@ func retiringAt(last *block.Header) func(*network.Network) {
 
 func TestARestartNeitherEndsNorRenewsARetiredKeysTimeForWitnesses(t *testing.T) {
 	t.Parallel()
-	for _, delay := range []time.Duration{5 * time.Second, window} {
+	for _, c := range []struct {
+		delay        time.Duration
+		fresh, taken bool // fresh says that it is signed only after the delay
+	}{{delay: 5 * time.Second, taken: true}, {delay: window, taken: true}, {delay: window, fresh: true}, {delay: window + grace}} {
 		w := newWorld(t, 8, 1)
 		history := w.history(1, 3, 100)
 		w.nodes[0].kill()
 		w.isolate(1, 2)
 		body := w.body(100)
 		sibling := w.sign(0, 2, history[0].Hash, body)
+		if w.setNetwork(w.nodes[3:], retiringAt(history[2])); c.fresh {
+			w.run(c.delay)
+		}
 		w.nodes[1].push(sibling, body)
 		w.run(time.Second)
-		w.setNetwork(w.nodes[1:], retiringAt(history[2]))
-		w.run(delay)
+		if w.setNetwork(w.nodes[1:3], retiringAt(history[2])); !c.fresh {
+			w.run(c.delay)
+		}
 		for _, n := range w.nodes[3:] {
 			n.kill()
 			n.restart(nil)
@@ -38,8 +45,8 @@ func TestARestartNeitherEndsNorRenewsARetiredKeysTimeForWitnesses(t *testing.T) 
 		w.redial()
 		w.run(time.Minute)
 		for _, n := range w.nodes[3:] {
-			if n.holds(sibling) != (delay < window) || !n.holds(history...) {
-				t.Errorf("restarted %v after the retirement, node %d holds the sibling: %v", delay, n.index, n.holds(sibling))
+			if n.holds(sibling) != c.taken || c.delay <= window && !n.holds(history...) {
+				t.Errorf("restarted %v after the retirement, node %d holds the sibling: %v", c.delay, n.index, n.holds(sibling))
 			}
 		}
 	}

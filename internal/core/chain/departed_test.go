@@ -1,18 +1,26 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 func TestAForgottenKeysReaderGetsItsBlocks(t *testing.T) {
-	knownbug.Expect(t, "has not come")
-	w, reader, _ := archiveWorld(t, 5, 1, 2, 3, 4)
-	w.setNetwork(w.nodes, func(n *network.Network) { n.Producers = nil })
+	t.Parallel()
+	w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
+	if err := archive.Store.Consumers.Create("keep", nil); err != nil {
+		t.Fatal(err)
+	}
+	w.setNetwork(w.nodes, removing)
+	w.run(3 * window)
 	f := stream.Follow(reader.Store, nil)
 	for second := range 15 * 60 {
 		if got := events(f); len(got) > 0 {
@@ -27,7 +35,7 @@ func TestAForgottenKeysReaderGetsItsBlocks(t *testing.T) {
 }
 
 func TestMostPeersCannotExtendARemovedKeyAfterItsHour(t *testing.T) {
-	knownbug.Expect(t, "has taken a new block")
+	t.Parallel()
 	w := newWorld(t, 10, 1)
 	last, accomplices, honest := w.nodes[0].publish(100), w.nodes[:6], w.nodes[6:]
 	w.spread(last)
@@ -36,5 +44,150 @@ func TestMostPeersCannotExtendARemovedKeyAfterItsHour(t *testing.T) {
 	extension := w.extend(last, 1, accomplices)
 	if w.run(30 * time.Second); honest[0].holds(extension[0]) {
 		t.Error("an honest node has taken a new block")
+	}
+}
+
+func TestAnEndStaysFinalThoughMostPeersSayThatTheyHaveRemovedTheKeyToo(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		blocks  int
+		restart bool
+	}{{}, {blocks: 1}, {blocks: 1, restart: true}} {
+		w := newWorld(t, 10, 1)
+		w.history(1, c.blocks, 100)
+		w.setNetwork(w.nodes, removing)
+		if w.run(window + grace + 2*time.Minute); c.restart {
+			w.nodes[9].restart(nil)
+		}
+		for _, h := range w.conspire(w.nodes[0], w.nodes[:6]) {
+			if w.nodes[9].holds(h) || !w.nodes[9].Ready() {
+				t.Errorf("%+v: the node has taken block %d, or waits for it", c, h.Seq)
+			}
+		}
+	}
+}
+
+func TestANodeThatRemovesAKeyLongBeforeTheOthersGetsAllThatTheyConfirm(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 1)
+	w.setNetwork(w.nodes[6:], removing)
+	var last *block.Header
+	for range 2 * window / time.Minute {
+		last = w.nodes[0].publish(100)
+		w.run(time.Minute)
+	}
+	w.setNetwork(w.nodes[:6], func(*network.Network) {})
+	w.until(time.Minute, "it has the last block", func() bool { return w.nodes[6].holds(last) })
+}
+
+func TestAnEndDoesNotBecomeFinalOnANodeThatIsAlone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	w.history(1, 1, 100)
+	w.isolate(5)
+	last := w.nodes[0].publish(100)
+	w.run(5 * time.Second)
+	w.setNetwork(w.nodes, removing)
+	for _, n := range w.nodes[:5] {
+		n.kill()
+	}
+	w.run(2 * window)
+	w.isolate()
+	for _, n := range w.nodes[:5] {
+		n.restart(nil)
+	}
+	w.until(time.Minute, "it has the last block", func() bool { return w.nodes[5].holds(last) })
+}
+
+// missedTenure has a removed key listed again, publish and be removed, all while the last node is down.
+func missedTenure(t *testing.T) (w *world, away *node, missed *block.Header) {
+	w = newWorld(t, 6, 1)
+	away, listed := w.nodes[5], *w.network
+	w.history(1, 1, 100)
+	w.setNetwork(w.nodes, removing)
+	w.run(2 * window)
+	away.kill()
+	w.setNetwork(w.nodes[:5], func(n *network.Network) { *n = listed })
+	w.run(15 * time.Second)
+	missed = w.nodes[0].publish(100)
+	w.spread(missed)
+	w.setNetwork(w.nodes[:5], removing)
+	return w, away, missed
+}
+
+func TestAFinalEndOpensWhenTheApplicationNamesTheKey(t *testing.T) {
+	t.Parallel()
+	w, away, missed := missedTenure(t)
+	away.restart(nil)
+	w.ready(away)
+	w.setNetwork([]*node{away}, func(n *network.Network) { n.Recalled = n.Former })
+	w.spread(missed)
+}
+
+func TestExpiredBlocksBeyondAFinalEndAreAGap(t *testing.T) {
+	t.Parallel()
+	w, away, missed := missedTenure(t)
+	w.run(2 * window)
+	away.restart(nil)
+	f := stream.Follow(away.Store, nil)
+	w.until(time.Minute, "the stream has a gap", func() bool {
+		return slices.ContainsFunc(events(f), func(e stream.Event) bool { return isGap(e) && e.Last == missed.Seq })
+	})
+}
+
+func TestAllThatAMinorityConfirmedBeforeAChangeOfProducersSpreadsOnTightDisks(t *testing.T) {
+	t.Parallel()
+	for _, stays := range []int{0, 1} {
+		w := tightWorld(t, 8, 1)
+		w.isolate(0, 1, 2)
+		var confirmed []*block.Header
+		for range 80 {
+			confirmed = append(confirmed, w.nodes[0].publish(tightBlock))
+		}
+		w.setNetwork(w.nodes, replacing(append([]*node{w.nodes[7]}, w.nodes[:stays]...)...))
+		w.isolate()
+		w.run(10 * time.Second)
+		w.spread(confirmed...)
+		w.nodes[6].restart(memfs.New())
+		if w.ready(w.nodes[6]); !w.nodes[6].holds(confirmed...) {
+			t.Errorf("a joiner is ready with %d blocks", w.nodes[6].Store.Count(w.nodes[0].key))
+		}
+	}
+}
+
+// No rule can refuse it and still take an honest archive's: see journal/changes-of-producers.md.
+func TestAStreamGetsNoForgedVersionOfARemovedKeysExpiredBlock(t *testing.T) {
+	knownbug.Expect(t, "has the forged block")
+	w := newWorld(t, 5, 1)
+	w.history(1, 2, 100)
+	w.setNetwork(w.nodes, removing)
+	w.run(2 * window)
+	body := w.body(100)
+	forged, reader := w.sign(0, 1, ident.Hash{}, body), w.nodes[4]
+	if err := w.nodes[1].Store.Save(forged, body, 2*window, w.nodes[1].env.Now()); err != nil {
+		t.Fatal(err)
+	}
+	f := stream.Follow(reader.Store, nil)
+	w.until(15*time.Minute, "the stream moves", func() bool { return len(events(f)) > 0 })
+	if reader.holds(forged) {
+		t.Error("the reader has the forged block")
+	}
+}
+
+// Likewise.
+func TestABlockWhoseHoldersAreStoppedForLongAfterItsKeysRemovalSpreads(t *testing.T) {
+	knownbug.Expect(t, "lacks the confirmed block")
+	w, last := partedWorld(t, 12, 1)
+	w.setNetwork(w.nodes, removing)
+	for _, n := range w.nodes[:4] {
+		n.kill()
+	}
+	w.run(2 * window)
+	w.isolate()
+	for _, n := range w.nodes[:4] {
+		n.restart(nil)
+	}
+	if w.run(time.Minute); !w.nodes[11].holds(last) {
+		t.Error("the large side lacks the confirmed block")
 	}
 }

@@ -50,10 +50,7 @@ func (n *Network) Check(m Members) error {
 // With returns n with other members. A producer that they leave out becomes a former one, and one that
 // n has retired stays retired.
 func (n *Network) With(m Members) *Network {
-	retired := map[ident.Key]bool{}
-	for _, r := range n.Retired {
-		retired[r.Key] = true
-	}
+	retired := n.retiredKeys()
 	next := *n
 	next.Voters = sorted(m.Voters)
 	next.Producers = slices.DeleteFunc(sorted(m.Producers), func(key ident.Key) bool { return retired[key] })
@@ -66,4 +63,19 @@ func (n *Network) With(m Members) *Network {
 // Unlisted returns, sorted, those of some keys that are neither producers nor former ones.
 func (n *Network) Unlisted(keys []ident.Key) []ident.Key {
 	return slices.DeleteFunc(sorted(keys), func(key ident.Key) bool { return n.IsProducer(key) || has(n.Former, key) })
+}
+
+// ClosesUnknown reports whether n has a former or retired key that is in none of the old lists.
+func (n *Network) ClosesUnknown(old *Network) bool {
+	retired := old.retiredKeys()
+	unknown := func(key ident.Key) bool { return !old.IsProducer(key) && !has(old.Former, key) && !retired[key] }
+	return slices.ContainsFunc(n.Former, unknown) || slices.ContainsFunc(n.Retired, func(r Retired) bool { return unknown(r.Key) })
+}
+
+func (n *Network) retiredKeys() map[ident.Key]bool {
+	retired := map[ident.Key]bool{}
+	for _, r := range n.Retired {
+		retired[r.Key] = true
+	}
+	return retired
 }

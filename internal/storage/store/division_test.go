@@ -17,20 +17,20 @@ import (
 const (
 	dividedRoom = 420_000
 	anEighth    = dividedRoom / 8
-	rounding    = dividedRoom / 420 // of a part that is kept
+	aPart       = (dividedRoom/store.WholeRoom + 1) * 33 / 32
 )
 
 // tenant is what a test knows of a key, apart from the store.
 type tenant struct {
-	key              ident.Key
-	listed, removed  bool
-	made             uint64 // the number that it had reached elsewhere at its removal
-	blocks           uint64
-	held, late, part int64
-	durable          int64 // the part that a crash leaves
+	key             ident.Key
+	listed, removed bool
+	blocks          uint64
+	held, late      int64
+	most            int64 // the largest equal part that it has had
 }
 
-// division drives a store through changes of members, and checks the numbered invariants of parts.go.
+// division drives a store through changes of members, and checks the numbered invariants of parts.go,
+// and those of backing.go as 11 and 12.
 type division struct {
 	*testing.T
 	r       *rand.Rand
@@ -52,10 +52,10 @@ func (d *division) sums() (producers, free, early, late int64) {
 	return producers, free, early, late
 }
 
-// crash cuts the power. A part is durable once the store has pruned, or a block was saved while the key held an eighth of the room.
+// crash cuts the power, after a pruning has made the lists durable.
 func (d *division) crash() {
-	for _, k := range d.tenants {
-		k.part = min(k.part, k.durable)
+	if d.s != nil {
+		st.Must(d.T, d.s.Prune(d.now))
 	}
 	opts := st.Options()
 	opts.Limit, opts.Now, d.disk = dividedRoom, d.now, d.disk.AfterPowerLoss(d.r)
@@ -71,26 +71,31 @@ func (d *division) relist() {
 		listed = append(listed, d.tenants[i].key)
 	}
 	d.s.SetProducers(count, func(key ident.Key) bool { return slices.Contains(listed, key) })
+	d.s.NoteList(listed, d.now)
 	for _, k := range d.tenants {
 		was := k.listed
 		if k.listed = slices.Contains(listed, k.key); k.listed {
-			k.removed, k.late, k.part = false, 0, min(k.part, dividedRoom/int64(count))
+			k.removed, k.late, k.most = false, 0, max(k.most, dividedRoom/int64(count))
 			st.Must(d.T, d.s.SetRemovals(store.Removal{Producer: k.key}))
 		} else if was {
-			k.removed, k.made = true, k.blocks+d.r.Uint64N(2)*d.r.Uint64N(80)
-			st.Must(d.T, d.s.SetRemovals(store.Removal{Producer: k.key, Deadline: d.now + store.DefaultWindow, Ceiling: 1, Made: k.made}))
+			k.removed = true
+			st.Must(d.T, d.s.SetRemovals(store.Removal{Producer: k.key, Deadline: d.now + store.DefaultWindow, Ceiling: 1}))
 		}
 	}
 }
 
 // offer reports whether a key's next block was saved.
-func (d *division) offer(k *tenant) bool {
+func (d *division) offer(k *tenant, b store.Backing) bool {
 	d.now += time.Millisecond
 	item := next(d.s, k.key, 100+d.r.IntN(6000))
-	item.Age = d.now // which is a lie if the block is late
-	size, isLate := blocklog.Footprint(item.Header), k.removed && item.Header.Seq > k.made
+	if !k.listed && d.r.IntN(2) == 0 {
+		item.Age = d.now
+	}
+	size, isLate := blocklog.Footprint(item.Header), k.removed && item.Age == 0
 	producers, free, early, late := d.sums()
-	equal, held, left := (dividedRoom-early)/producers, k.held+size, free-size
+	equal, held, left := (dividedRoom-early-max(0, late-anEighth))/producers, k.held+size, free-size
+	covers := func(by store.Holding) bool { return item.Header.Seq <= by.Through && held <= aPart*int64(by.Part) }
+	d.s.SetBacking(k.key, b)
 	err := d.s.SaveAll([]store.Item{item}, d.now)[0]
 	never := func(invariant int, broken bool) {
 		if broken {
@@ -101,24 +106,31 @@ func (d *division) offer(k *tenant) bool {
 	pooled := !isLate || late+size <= anEighth
 	if err != nil {
 		never(2, k.listed && held <= equal && left >= 0)
-		never(3, pooled && held <= k.part-rounding && left >= anEighth)
-		never(3, k.listed && k.part > anEighth+rounding && held <= k.part-rounding && left >= max(0, anEighth-late))
+		never(3, k.listed && held <= dividedRoom/producers && left >= max(0, anEighth-late))
+		never(11, covers(b.Most) && left >= 0)
+		never(12, covers(b.One) && held <= k.most && left >= anEighth)
 		never(4, pooled && held <= anEighth && left >= anEighth)
 		return false
 	}
-	never(5, !pooled)
-	never(6, k.listed && held > dividedRoom/min(producers, 3))
-	never(7, k.listed && held > equal && left+late < min(held, anEighth))
-	never(7, !k.listed && held > dividedRoom/(producers+1) && left < min(held, anEighth))
+	switch {
+	case covers(b.Most):
+	case covers(b.One) && left >= anEighth:
+		never(12, (k.listed || k.removed) && held > max(k.most, dividedRoom/min(producers+1, 3)))
+	default:
+		never(5, !pooled)
+		never(6, k.listed && held > dividedRoom/min(producers, 3))
+		never(7, k.listed && held > equal && left+late < min(held, anEighth))
+		never(7, !k.listed && held > dividedRoom/(producers+1) && left < min(held, anEighth))
+	}
 	if k.held, k.blocks = held, k.blocks+1; isLate {
 		k.late += size
-	} else if k.listed {
-		k.part = max(k.part, equal)
-	}
-	if k.held >= anEighth {
-		k.durable = k.part
 	}
 	return true
+}
+
+// holding draws what peers hold, which is mostly nothing.
+func (d *division) holding() store.Holding {
+	return store.Holding{Through: d.r.Uint64N(4) / 3 * d.r.Uint64N(200), Part: uint8(d.r.IntN(store.WholeRoom + 1))}
 }
 
 func TestTheDivisionHoldsThroughRandomChangesOfMembers(t *testing.T) {
@@ -135,13 +147,8 @@ func TestTheDivisionHoldsThroughRandomChangesOfMembers(t *testing.T) {
 				d.relist()
 				for range d.r.IntN(5) {
 					k := d.tenants[d.r.IntN(5)]
-					for n := 1 << d.r.IntN(8); n > 0 && d.offer(k); n-- {
-					}
-				}
-				if d.r.IntN(2) == 0 {
-					st.Must(t, d.s.Prune(d.now))
-					for _, k := range d.tenants {
-						k.durable = k.part
+					b := store.Backing{Most: d.holding(), One: d.holding()}
+					for n := 1 << d.r.IntN(8); n > 0 && d.offer(k, b); n-- {
 					}
 				}
 				for _, k := range d.tenants {

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -10,38 +10,27 @@ import (
 )
 
 // The room is divided as blocks are admitted. A key is closed once it is no producer. A block is late if its key
-// may have made it after its removal. The store is short if under an eighth of the room is free. Whatever the lists become:
+// made it after its removal. The store is short if under an eighth of the room is free. Whatever the lists become:
 //
 //  1. No block is dropped to make room.
 //  2. A producer gets whatever is free of its equal part. That is a part of what closed keys leave, their late blocks not counted.
-//  3. A key keeps the part that it had when it saved a block, unless so many are listed beside it that this is over
-//     an equal part of the whole room. It may fill that part, as a closed key too, until the store is short.
+//  3. A producer may fill an equal part of the whole room until the store is short.
 //  4. Any key may hold an eighth of the room until the store is short.
-//  5. Late blocks are the exception to 3 and 4: all together they take at most an eighth of the room.
+//  5. Late blocks are the exception to 4: all together they take at most an eighth of the room.
 //  6. Of several producers none gets more than an equal part of the whole room, or else a third.
 //  7. A key that goes beyond its equal part leaves free an eighth of the room, or as much as it holds.
 //
-// Only a block that fills a hole, or that is published here above one, goes further: see leeway and discount.
+// A block goes further only if peers back it, if it fills a hole, or if it is published here above one: see backed, leeway and discount.
 
-const (
-	// Beyond its part a key holds at most 1/busyShare of the room. So up to that many keys can all fill their parts.
-	// A larger number keeps the parts of more keys, and makes one busy key among many need a larger disk.
-	busyShare = 3
-	// wholeRoom is the unit of the parts that keys keep, which so follow the disk's size. Each number below minSegments divides it.
-	wholeRoom = 420
-)
+// Beyond its part a key holds at most 1/busyShare of the room. So up to that many keys can all fill their parts.
+// A larger number keeps the parts of more keys, and makes one busy key among many need a larger disk.
+const busyShare = 3
 
 // closedKeys sums up the histories of the keys that are not producers any more. They hold their room until their blocks expire.
 type closedKeys struct {
 	holders int64 // how many have blocks
 	bytes   int64
 	late    int64 // of bytes
-}
-
-// keptPart is the part that a key keeps, of wholeRoom.
-type keptPart struct {
-	Producer ident.Key `json:"producer"`
-	Part     int64     `json:"part"`
 }
 
 // SetProducers says how many producers share the room, which they are, and which keys are retired.
@@ -57,9 +46,6 @@ func (s *Store) SetProducers(count int, isProducer func(ident.Key) bool, retired
 		x.listed = func(key ident.Key) bool { return isRetired[key] || isProducer(key) }
 		for _, h := range x.inOrder {
 			x.classify(h)
-			if most := wholeRoom / max(1, s.space.producers); !h.closed && h.part > most {
-				x.setPart(h, most)
-			}
 		}
 	})
 }
@@ -76,30 +62,6 @@ func (x *index) classify(h *history) {
 		x.touch(h)
 	}
 }
-
-func (x *index) setPart(h *history, part int64) {
-	h.part, x.unwrittenParts = part, append(x.unwrittenParts, keptPart{h.beforeBase.Producer, part})
-}
-
-// keepPart follows the save of a block. An eighth of the room is any key's, so only larger parts are kept.
-func (p *space) keepPart(h *history) {
-	if h.closed || p.producers == 0 {
-		return
-	}
-	part := (wholeRoom - p.index.closed.early()*wholeRoom/max(1, p.capacity())) / p.producers
-	if part > max(h.part, wholeRoom/minSegments) {
-		p.index.setPart(h, part)
-	}
-}
-
-// partsUnwritten reports whether the journal lacks the part of a key that holds some bytes. The lists may be others at the next start.
-func (s *Store) partsUnwritten(bytes int64) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return slices.ContainsFunc(s.index.unwrittenParts, func(p keptPart) bool { return s.index.of(p.Producer).bytes >= bytes })
-}
-
-func (c *closedKeys) early() int64 { return c.bytes - c.late }
 
 // recount makes a change to a history, and keeps x.closed true.
 func (x *index) recount(h *history, change func()) {
@@ -127,32 +89,32 @@ func (x *index) charge(h *history, e *entry, sign int64) {
 	}
 }
 
-// isLate reports whether a block may have been made after its key's removal. Its age is a peer's word, so that alone does not clear it.
-func (x *index) isLate(h *history, r *blocklog.Record) bool {
+// publishedAt returns when a block was published, by the store's clock and on a peer's word.
+func publishedAt(r *blocklog.Record) time.Duration { return r.Saved - r.Age - r.Downtime }
+
+// isLate reports whether a block that comes at a time was made after its key's removal. A further version may have been, whatever its age.
+func (x *index) isLate(h *history, header *block.Header, published, comes time.Duration) bool {
 	noticed := h.removal.Deadline - x.window + h.removal.Unnoticed
-	return h.removal.Ceiling > 0 && r.Saved > noticed && (h.addsToHistory(r.Header) || r.Saved-r.Age-r.Downtime > noticed)
+	return h.removal.Ceiling > 0 && (published > noticed || comes > noticed && h.hasOther(header))
 }
 
-// addsToHistory reports whether a block lies beyond what its key had made before its removal, or is a further version.
-func (h *history) addsToHistory(header *block.Header) bool {
-	if h.removal.Ceiling == 0 {
-		return false
-	}
+// hasOther reports whether another version of a block's number came first.
+func (h *history) hasOther(header *block.Header) bool {
 	versions := h.versions(header.Seq)
-	return header.Seq > h.removal.Made || len(versions) > 0 && !versions[0].Header.SameBlock(header)
+	return len(versions) > 0 && !versions[0].Header.SameBlock(header)
 }
 
 // setRemoval takes a removal that is durable.
 func (x *index) setRemoval(r Removal) {
 	h := x.edit(r.Producer)
 	old := h.removal
-	if h.removal = r; r.Deadline == old.Deadline && r.Made == old.Made && r.Ceiling == old.Ceiling {
+	if h.removal = r; r.Deadline == old.Deadline && r.Ceiling == old.Ceiling {
 		return
 	}
 	x.recount(h, func() {
 		h.late = 0
 		for _, e := range h.entries {
-			if e.late = x.isLate(h, &e.Record); e.late {
+			if e.late = x.isLate(h, e.Header, publishedAt(&e.Record), e.Saved); e.late {
 				h.late += blocklog.Footprint(e.Header)
 			}
 		}
@@ -167,19 +129,19 @@ func (p *space) shareLeft(h *history, extra, free int64) int64 {
 	room, closed, held := p.capacity(), p.index.closed, h.bytes+extra
 	// Beyond its part a key may hold as much as it leaves free, so that k busy keys leave a (k+1)th.
 	busy := min(room/busyShare-held, (free-held)/2)
-	kept := func(free int64) int64 { return min(room/wholeRoom*h.part-held, free-room/minSegments) }
 	switch {
 	case !h.closed && p.producers <= 1:
 		return vfs.Unlimited
 	case !h.closed:
-		return max((room-closed.early())/p.producers-held, busy, kept(free+closed.late))
+		pool := min(closed.late, room/minSegments)
+		return max((room-closed.bytes+pool)/p.producers-held, busy, min(room/p.producers-held, free+pool-room/minSegments))
 	case h.bytes == 0:
 		closed.holders++
 	}
 	// The node may never have listed this key. It has the part that it would have if all that hold blocks were
 	// producers, while those stay within their parts together. Even busy ones leave the producers one such part.
 	part, all := room/(p.producers+closed.holders), closed.bytes+extra
-	return max(min(part-held, part*closed.holders-all), min(busy, max(room-part-all, room/minSegments-held)), kept(free))
+	return max(min(part-held, part*closed.holders-all), min(busy, max(room-part-all, room/minSegments-held)))
 }
 
 // sharer returns a producer's history for shareLeft, without making one.

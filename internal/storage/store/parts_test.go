@@ -96,21 +96,48 @@ func TestReplacingAGreedyKeyLeavesTheOtherItsPart(t *testing.T) {
 	wantEqual(t, "the new key's blocks", taken(s, keyOf(0)), 7)
 }
 
+// peerWith returns what a peer with the same room says, which holds so many blocks of a key.
+func peerWith(t *testing.T, key ident.Key, blocks uint64) store.Holding {
+	s := roomFor60(t, memfs.New())
+	for range blocks {
+		st.Save(t, s, 0, next(s, key, 100_000))
+	}
+	return store.Holding{Through: blocks, Part: s.Part(key)}
+}
+
+// returner has saved some blocks of the only producer, has crashed, and now learns that the key is retired.
+func returner(t *testing.T, before int) *store.Store {
+	disk := memfs.New()
+	s := roomFor60(t, disk)
+	s.SetProducers(1, everyKey)
+	s.NoteList([]ident.Key{st.Alice}, 0)
+	st.Must(t, s.BeginAfter())
+	for range before {
+		st.Save(t, s, 0, next(s, st.Alice, 100_000))
+	}
+	s = roomFor60(t, disk.Clone())
+	s.SetProducers(1, onlyBob, st.Alice)
+	s.NoteList([]ident.Key{st.Bob}, time.Second)
+	st.Must(t, s.SetRemovals(store.Removal{Producer: st.Alice, Deadline: time.Second + store.DefaultWindow, Ceiling: 1000}))
+	return s
+}
+
 func TestTheOnlyProducersHistoryStillFitsAfterACrashAndItsRemoval(t *testing.T) {
-	for _, before := range []int{1, 10} {
-		disk := memfs.New()
-		s := roomFor60(t, disk)
-		s.SetProducers(1, everyKey)
-		for range before {
-			st.Save(t, s, 0, next(s, st.Alice, 100_000))
-		}
-		if before == 1 {
-			st.Must(t, s.Prune(time.Second))
-		}
-		s = roomFor60(t, disk.Clone())
-		s.SetProducers(1, onlyBob, st.Alice)
+	for _, before := range []int{0, 1, 10} {
+		s := returner(t, before)
+		s.SetBacking(st.Alice, store.Backing{One: peerWith(t, st.Alice, 60)})
 		wantEqual(t, "the old key's blocks", before+taken(s, st.Alice), 53)
 	}
+}
+
+func TestARetiredKeysBacklogOnLargerDisksLeavesAReturnersProducerItsPart(t *testing.T) {
+	s := returner(t, 1)
+	taken(s, st.Alice)
+	wantEqual(t, "the producer's blocks", taken(s, st.Bob), 30)
+}
+
+func TestARetiredKeysLastBlocksNeedNoBacking(t *testing.T) {
+	wantEqual(t, "its further blocks", taken(returner(t, 40), st.Alice), 7)
 }
 
 func TestRetiredKeysWithoutBlocksTakeNoPart(t *testing.T) {
@@ -130,20 +157,16 @@ func TestLateBlocksTakeNothingFromTheOnlyProducer(t *testing.T) {
 }
 
 func TestAJoinerTakesARetiredHistoryOfOverHalfItsRoom(t *testing.T) {
-	knownbug.Expect(t, "of its 35 blocks")
 	s := roomFor60(t, memfs.New())
 	s.SetProducers(1, onlyBob, st.Alice)
-	if got := taken(s, st.Alice); got < 35 {
-		t.Errorf("the retired key saved %d of its 35 blocks", got)
-	}
+	s.SetBacking(st.Alice, store.Backing{One: peerWith(t, st.Alice, 35)})
+	wantEqual(t, "the retired key's blocks", taken(s, st.Alice), 35)
 }
 
 func TestAnAddedKeyLeavesRoomForTheOthersEarlierBlocks(t *testing.T) {
-	knownbug.Expect(t, "of its 35 blocks")
 	s := roomFor60(t, memfs.New())
 	s.SetProducers(1, onlyBob)
-	s.SetProducers(2, func(ident.Key) bool { return true })
-	if got := taken(s, st.Bob); got < 35 {
-		t.Errorf("beside an idle key, the first saved %d of its 35 blocks", got)
-	}
+	s.SetProducers(2, everyKey)
+	s.SetBacking(st.Bob, store.Backing{Most: peerWith(t, st.Bob, 35)})
+	wantEqual(t, "the first key's blocks", taken(s, st.Bob), 35)
 }

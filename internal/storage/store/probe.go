@@ -28,7 +28,7 @@ func (s *Store) probe(like block.Header) error {
 	if blocklog.Footprint(&like) > s.space.capacity() {
 		like.Size = 1
 	}
-	err := s.space.fits(&like, false, 0, 0)
+	err := s.space.fits(&like, s.index.clock, 0, 0)
 	s.mu.Unlock()
 	if err != nil && !errors.Is(err, ErrShare) {
 		return err

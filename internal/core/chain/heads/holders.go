@@ -38,12 +38,17 @@ func (tb *Table) Respondents() Respondents {
 
 // Median returns the highest claim that most of the respondents reach, or nil if most have none.
 func (tb *Table) Median(l *logs.Log, respondents Respondents) *Claim {
+	return tb.MedianAmong(l, respondents, func(*Claim) bool { return true })
+}
+
+// MedianAmong is Median with only some claims. The other respondents count as having none.
+func (tb *Table) MedianAmong(l *logs.Log, respondents Respondents, counts func(*Claim) bool) *Claim {
 	if len(tb.Claims(l)) <= respondents.Count/2 || !tb.readiness.Informed() {
 		return nil
 	}
 	var held []*Claim
 	for _, cl := range tb.Claims(l) {
-		if respondents.Has(cl.Row) {
+		if respondents.Has(cl.Row) && counts(cl) {
 			held = append(held, cl)
 		}
 	}

@@ -48,7 +48,7 @@ func (es *Endings) weighReports(l *logs.Log) (done bool) {
 		slices.Sort(tops)
 		top := tops[len(tops)-most]
 		es.node.Store.Leases.SetEvictedElsewhere(l.Key, top)
-		if l.Former && top > closed.end { // a peer that has kept those blocks may serve them
+		if l.Former && !closed.final && top > closed.end { // a peer that has kept those blocks may serve them
 			closed.end, closed.endTip = top, 0
 			es.Save(l)
 		}

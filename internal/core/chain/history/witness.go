@@ -18,21 +18,36 @@ const maxAttested = 256
 
 // attested is another version of a number that is held, and the peers that have listed it.
 type attested struct {
-	ref       block.Ref
-	holders   []ident.Key
-	witnessed bool // one of them is a witness
-	replicas  int  // how many do not sign with the key
+	ref      block.Ref
+	holders  []ident.Key
+	until    env.Time // one of them counts as a witness until then, if it is not zero
+	replicas int      // how many do not sign with the key
 }
 
 // hearWitnesses raises the end of a former producer's history to the most that a witness holds.
 func (es *Endings) hearWitnesses(l *logs.Log) {
 	closed := es.closures.Of(l)
 	removed := closed.deadline - es.node.Store.Window()
-	ceiling := closed.ceiling + es.node.BlocksIn(max(0, es.node.Now()-removed))
+	ceiling := closed.ceiling + es.node.BlocksIn(max(0, min(es.node.Now(), closed.deadline)-removed))
 	for _, cl := range es.heads.Claims(l) {
-		if cl.Witnesses(l) && closed.end < ceiling && cl.Through > max(closed.end, l.Through) {
-			closed.end, closed.endTip, closed.endSalt = min(cl.Through, ceiling), cl.Tip, cl.Salt
+		for _, seq := range [...]uint64{cl.Through, cl.Start - 1} {
+			if es.node.Now() < es.witnessUntil(l, cl, seq) && closed.end < ceiling && seq > max(closed.end, l.Through) {
+				closed.end, closed.endTip, closed.endSalt = min(seq, ceiling), cl.Tip, cl.Salt
+			}
 		}
+	}
+}
+
+// witnessUntil returns until when one peer's word is enough for a number that it holds. After the deadline, what was confirmed
+// before the removal is past the window, and its holders keep it for the grace. A partition may end only then.
+func (es *Endings) witnessUntil(l *logs.Log, cl *heads.Claim, seq uint64) env.Time {
+	switch closed := es.closures.Of(l); {
+	case !cl.Witnesses(l) || closed.ceiling == 0:
+		return 0
+	case cl.Closed && seq < cl.Start:
+		return closed.deadline + es.node.Store.Grace()
+	default:
+		return closed.deadline
 	}
 }
 
@@ -51,7 +66,7 @@ func (es *Endings) Attest(l *logs.Log, from *peer.Peer, h *block.Header) {
 	if !l.Closed() || h.Seq > es.LastTaken(l) || lacking || es.node.Store.Has(h) {
 		return
 	}
-	claim := slices.IndexFunc(es.heads.Claims(l), func(cl *heads.Claim) bool { return cl.Row.Peer == from && cl.Row.Chosen })
+	claim := slices.IndexFunc(es.heads.Claims(l), func(cl *heads.Claim) bool { return cl.Row.Peer == from && cl.Row.Chosen && es.counts(l, cl) })
 	if claim < 0 {
 		return
 	}
@@ -63,10 +78,13 @@ func (es *Endings) Attest(l *logs.Log, from *peer.Peer, h *block.Header) {
 		sibling = &attested{ref: h.Ref()}
 		closed.siblings = env.AppendLatest(closed.siblings, maxAttested, sibling)
 	}
-	sibling.witnessed = sibling.witnessed || es.heads.Claims(l)[claim].Witnesses(l)
+	cl := es.heads.Claims(l)[claim]
+	if sibling.until = max(sibling.until, es.witnessUntil(l, cl, h.Seq)); cl.Witnesses(l) && es.node.Table.BehindSentries() {
+		sibling.until = env.Never
+	}
 	if !slices.Contains(sibling.holders, from.Key) && !es.Witnessed(l, h) {
 		sibling.holders = append(sibling.holders, from.Key)
-		sibling.replicas += local.One(!es.heads.Claims(l)[claim].FromSigner(l))
+		sibling.replicas += local.One(!cl.FromSigner(l))
 		es.askAllContacts()
 	}
 }
@@ -80,17 +98,18 @@ func (es *Endings) attestedOf(l *logs.Log, ref block.Ref) *attested {
 }
 
 // Witnessed reports whether enough peers hold a sibling of a closed producer's block: one witness until the deadline,
-// and after it most contacts. One sentry is always enough, since it has counted for itself.
+// and after it most contacts, until the end is final. One sentry is always enough, since it has counted for itself.
 // Nodes that join together would outvote the holders, so within their histories as many as confirm a block will do.
 func (es *Endings) Witnessed(l *logs.Log, h *block.Header) bool {
 	sibling := es.attestedOf(l, h.Ref())
 	if sibling == nil {
 		return false
 	}
-	if es.node.Now() < es.closures.Of(l).deadline || es.node.Table.BehindSentries() {
-		return sibling.witnessed
+	closed, now := es.closures.Of(l), es.node.Now()
+	if now < max(sibling.until, closed.deadline) || closed.final || es.node.Table.BehindSentries() {
+		return now < sibling.until
 	}
-	if es.node.Now() < es.closures.Of(l).joining && h.Seq >= l.Base && sibling.replicas >= max(1, es.node.Network.Confirmations) {
+	if es.joins(l) && h.Seq >= l.Base && sibling.replicas >= max(1, es.node.Network.Confirmations) {
 		return true
 	}
 	contacts := es.node.Contacts()

@@ -1,6 +1,7 @@
 package limits
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // Limit says why a producer's blocks wait.
@@ -88,6 +90,20 @@ func (lm *Limiter) ShareDisk() {
 		retired[i] = r.Key
 	}
 	lm.node.Store.SetProducers(len(n.Producers), n.IsProducer, retired...)
+	lm.node.Store.NoteList(n.Producers, lm.node.Now())
+}
+
+// Back takes what peers hold of a producer. Where they say nothing their last word stands, since blocks may be on their way.
+func (lm *Limiter) Back(l *logs.Log, b store.Backing) {
+	use := lm.usages.Of(l)
+	old := use.backing
+	if use.backing = (store.Backing{Most: cmp.Or(b.Most, old.Most), One: cmp.Or(b.One, old.One)}); use.backing == old {
+		return
+	}
+	lm.node.Store.SetBacking(l.Key, use.backing)
+	if use.limit == OverShare && b.Most.Part > max(old.Most.Part, lm.node.Store.Part(l.Key)) {
+		use.pardoned = true
+	}
 }
 
 // NoteRefused is NoteLimited for a header that has not been taken.

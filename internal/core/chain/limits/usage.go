@@ -38,12 +38,13 @@ type Usage struct {
 	found uint64
 	// backlog is the number up to which blocks need no room, since most peers held them when the node met them.
 	backlog uint64
-	refused uint64 // the highest number that was refused for a limit
+	refused uint64        // the highest number that was refused for a limit
+	backing store.Backing // as the store has it
 
 	limit        Limit
 	limitedAt    env.Time
 	limitedSince env.Time // the first of the refusals that have followed each other within limitedFor
-	pardoned     bool     // the last refusal was for the rate, and the room has grown since
+	pardoned     bool     // the room has grown since the last refusal
 	roomy        bool     // the store had room for others at the last refusal for the share
 }
 
@@ -52,7 +53,7 @@ type Usage struct {
 // unsaved is the producer's bytes that wait for the disk.
 //
 // A block below the base is free: a stream has asked for it, and it is of no time that the allowance covers.
-func (lm *Limiter) Quote(l *logs.Log, h *block.Header, unsaved int) (u Usage, charged Allowance, over Limit) {
+func (lm *Limiter) Quote(l *logs.Log, h *block.Header, age time.Duration, unsaved int) (u Usage, charged Allowance, over Limit) {
 	use := lm.usages.Of(l)
 	lm.measureAbsence(l)
 	u = *use
@@ -72,7 +73,7 @@ func (lm *Limiter) Quote(l *logs.Log, h *block.Header, unsaved int) (u Usage, ch
 		}
 	}
 	// On a disk that is full for everybody, blocks are still relayed, and wait in memory.
-	if errors.Is(lm.node.Store.Room(h, int64(unsaved)), store.ErrShare) {
+	if errors.Is(lm.node.Store.Room(h, lm.node.Now()-age, int64(unsaved)), store.ErrShare) {
 		return u, charged, OverShare
 	}
 	return u, charged, ""

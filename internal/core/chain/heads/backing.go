@@ -1,0 +1,43 @@
+package heads
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/chain/limits"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// weighParts tells the limiter how much of their room peers give a producer.
+func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
+	var (
+		b     store.Backing
+		parts []uint8
+	)
+	for _, cl := range tb.Claims(l) {
+		// A peer that has yet to remove the key lets it go on, so what it holds is no finished history.
+		if cl.Witnesses(l) && (cl.Closed || !l.Closed()) && cl.Part > b.One.Part {
+			b.One = store.Holding{Through: cl.Last(), Part: cl.Part}
+		}
+		if cl.Part > 0 && respondents.Has(cl.Row) {
+			parts = append(parts, cl.Part)
+		}
+	}
+	if local.OverHalf(len(parts), respondents.Count) {
+		slices.Sort(parts)
+		part, unheard := parts[len(parts)-1-respondents.Count/2], tb.shortOfPanel((*Row).HasSay)
+		if most := tb.Median(l, respondents); most != nil && (unheard <= 0 || tb.readiness.Starting()) {
+			b.Most = store.Holding{Through: most.Through, Part: part}
+		} else if tb.limiter.Refusing(l, limits.OverShare) && part >= tb.node.Store.Part(l.Key) && !tb.readiness.Starting() {
+			tb.PollMore(max(0, tb.shortOfPanel(func(r *Row) bool { return r.Chosen && r.State < Silent })), local.FreshFor)
+		}
+	}
+	tb.limiter.Back(l, b)
+}
+
+// shortOfPanel returns how many more rows must match to make a panel. A few accomplices can be most of a routine poll.
+func (tb *Table) shortOfPanel(match func(*Row) bool) int {
+	return min(local.Panel, local.Count(tb.node.Contacts(), func(p *peer.Peer) bool { return !p.Suspect() })) - tb.Count(match)
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/host/health"
 	"github.com/larkcast/larkcast/internal/host/verdicts"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -74,9 +75,9 @@ func (c Config) checkJudges() error {
 }
 
 // newVerdicts returns the queue of one of [Config.Judges], whose faults the status then shows.
-func newVerdicts[K comparable, T any](n *Node, what string, c verdicts.Config[T]) *verdicts.Queue[K, T] {
+func newVerdicts[K comparable, T any](n *Node, what string, c verdicts.Config[K, T]) *verdicts.Queue[K, T] {
 	c.Parallel = cmp.Or(n.config.Judges.Parallel, DefaultJudgeParallel)
-	queue := verdicts.New[K](n.life, c)
+	queue := verdicts.New(n.life, c)
 	n.judges = append(n.judges, health.Judge{Of: what, Fault: queue.Fault, Down: queue.Down, Fails: queue.Fails})
 	return queue
 }
@@ -109,8 +110,8 @@ func (n *Node) askAboutBlocks() func(*block.Header) Verdict {
 	if n.config.Judges.Blocks == nil {
 		return nil
 	}
-	queue := newVerdicts[block.Header](n, "blocks", verdicts.Config[Block]{
-		Judge: n.config.Judges.Blocks, LongestPause: blockPause,
+	queue := newVerdicts(n, "blocks", verdicts.Config[block.Header, Block]{
+		Judge: n.config.Judges.Blocks, LongestPause: blockPause, Signer: func(h block.Header) ident.Key { return h.Producer },
 		Answered: func() { _ = n.driver.Do(func() { n.core.Chain.VerdictsCame() }) }, // a closed node needs none
 	})
 	return func(h *block.Header) Verdict {
@@ -135,11 +136,17 @@ func (n *Node) judgeVotes() func([]*wire.Vote) []Verdict {
 	if n.config.Judges.Votes == nil {
 		return nil
 	}
-	queue := newVerdicts[Hash](n, "votes", verdicts.Config[Vote]{Judge: n.config.Judges.Votes, LongestPause: votePause})
+	type name struct {
+		voter ident.Key
+		id    ident.Hash
+	}
+	queue := newVerdicts(n, "votes", verdicts.Config[name, Vote]{
+		Judge: n.config.Judges.Votes, LongestPause: votePause, Signer: func(v name) ident.Key { return v.voter },
+	})
 	return func(votes []*wire.Vote) []Verdict {
-		ids := make([]Hash, len(votes))
+		ids := make([]name, len(votes))
 		for i, v := range votes {
-			ids[i] = v.ID
+			ids[i] = name{v.Voter, v.ID}
 		}
 		answers := queue.Ask(ids, func(i int) Vote { return copyOf(votes[i]) }, votePatience)
 		for i, verdict := range answers {

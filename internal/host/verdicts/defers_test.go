@@ -12,7 +12,7 @@ import (
 
 func TestANotYetStandsThroughOtherItemsFailuresUntilTheJudgeFallsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := New[int](t.Context(), Config[int]{Parallel: 2, Judge: func(_ context.Context, items []int) ([]judge.Verdict, error) {
+		q := New(t.Context(), Config[int, int]{Parallel: 2, Judge: func(_ context.Context, items []int) ([]judge.Verdict, error) {
 			if items[0] == 1 {
 				return nil, errors.New("too busy")
 			}

@@ -14,7 +14,7 @@ import (
 // switched returns the queue of a judge that fails until it is switched on.
 func switched(t *testing.T) (*Queue[int, int], *atomic.Bool) {
 	var works atomic.Bool
-	q := New[int](t.Context(), Config[int]{Parallel: 1, Judge: func(_ context.Context, items []int) ([]judge.Verdict, error) {
+	q := New(t.Context(), Config[int, int]{Parallel: 1, Judge: func(_ context.Context, items []int) ([]judge.Verdict, error) {
 		if !works.Load() {
 			return nil, errors.New("away")
 		}

@@ -8,11 +8,11 @@ package verdicts
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 )
 
@@ -23,7 +23,8 @@ const (
 	// better and cost more calls. A judge that times out gets less: see Batches.
 	minBatch, MaxBatch = 8, 64
 	// maxQueued bounds the items that wait for a call, and maxKnown those whose state is remembered.
-	maxQueued, maxKnown = 1 << 13, 1 << 16
+	// One signer gets only as much of either as it leaves free.
+	maxQueued, maxKnown = 1 << 14, 1 << 17
 	// maxWait is how long an item waits for a call. An overloaded judge would otherwise see only votes that have expired.
 	maxWait = time.Second
 	// forgetAfter is how long a verdict is kept for which nobody asks.
@@ -33,8 +34,10 @@ const (
 )
 
 // Config is what a Queue needs. K names an item, and T is what the judge sees of it.
-type Config[T any] struct {
+type Config[K comparable, T any] struct {
 	Judge func(context.Context, []T) ([]judge.Verdict, error)
+	// Signer, if set, returns the key that an item counts against.
+	Signer func(K) ident.Key
 	// Parallel is the most calls to Judge at once.
 	Parallel int
 	// LongestPause caps the rest after a NotYet, which doubles with each.
@@ -45,17 +48,19 @@ type Config[T any] struct {
 
 // Queue is safe for concurrent use.
 type Queue[K comparable, T any] struct {
-	Config[T]
+	Config[K, T]
 	life context.Context
 
 	mu       sync.Mutex
 	known    map[K]*state
-	waiting  []request[T]
+	knownOf  map[ident.Key]int
+	waiting  turns[T]
 	calls    int // goroutines that call the judge
 	starting int // those of them that have yet to take a batch
 	// changed is closed, and replaced, whenever items are settled.
 	changed chan struct{}
 	swept   time.Time
+	culled  time.Time // when waiting was last looked through
 	heard   time.Time // the judge's last answer
 	faults  Faults
 	// sample is an item that the judge has answered, or else the first. probing says that probe runs.
@@ -66,6 +71,7 @@ type Queue[K comparable, T any] struct {
 
 // state is what is known of one item.
 type state struct {
+	signer   ident.Key
 	verdict  judge.Verdict // Pending until it is first settled
 	answered bool          // the judge itself has, at some time
 	open     bool          // it waits for a call, or is in one
@@ -80,8 +86,11 @@ type request[T any] struct {
 }
 
 // New returns an empty Queue. The end of life ends its calls.
-func New[K comparable, T any](life context.Context, c Config[T]) *Queue[K, T] {
-	return &Queue[K, T]{Config: c, life: life, known: map[K]*state{}, changed: make(chan struct{})}
+func New[K comparable, T any](life context.Context, c Config[K, T]) *Queue[K, T] {
+	return &Queue[K, T]{
+		Config: c, life: life, known: map[K]*state{}, knownOf: map[ident.Key]int{},
+		waiting: turns[T]{bySigner: map[ident.Key][]request[T]{}}, changed: make(chan struct{}),
+	}
 }
 
 // Ask returns the verdict on each key, which is Pending while the judge's first answer is awaited. It waits for up
@@ -99,16 +108,21 @@ func (q *Queue[K, T]) Ask(keys []K, item func(i int) T, patience time.Duration) 
 		if !due {
 			continue
 		}
-		if len(q.waiting) == maxQueued || s == nil && len(q.known) == maxKnown {
+		var signer ident.Key
+		if q.Signer != nil {
+			signer = q.Signer(key)
+		}
+		if q.waiting.count+len(q.waiting.bySigner[signer]) >= maxQueued || s == nil && len(q.known)+q.knownOf[signer] >= maxKnown {
 			q.faults.Add(ErrBehind)
 			continue
 		}
 		if s == nil {
-			s = &state{verdict: judge.Pending, asked: now}
+			s = &state{signer: signer, verdict: judge.Pending, asked: now}
+			q.knownOf[signer]++
 			q.known[key], fresh = s, append(fresh, s)
 		}
 		s.open, s.since = true, now
-		q.waiting = append(q.waiting, request[T]{item(i), s})
+		q.waiting.add(request[T]{item(i), s})
 	}
 	if q.calls < q.Parallel {
 		q.startCalls()
@@ -145,7 +159,7 @@ func (q *Queue[K, T]) collect(key K, now time.Time) judge.Verdict {
 	}
 	s.asked = now
 	if s.verdict == judge.Accept || s.verdict == judge.Reject {
-		delete(q.known, key)
+		q.forget(key, s)
 	} else if s.open && now.Sub(s.since) > maxWait+Timeout { // the judge ignores its context
 		s.verdict = judge.NotYet
 		q.faults.Add(errSilent)
@@ -155,27 +169,27 @@ func (q *Queue[K, T]) collect(key K, now time.Time) judge.Verdict {
 
 // sweep gives up on the items that have waited too long for a call, and forgets those that the core has.
 func (q *Queue[K, T]) sweep(now time.Time) {
-	stale := 0
-	for stale < len(q.waiting) && now.Sub(q.waiting[stale].since) > maxWait {
-		stale++
-	}
-	if stale > 0 {
-		q.settle(q.take(stale), nil, ErrBehind)
+	if now.Sub(q.culled) >= firstPause {
+		q.culled = now
+		if stale := q.waiting.takeOlder(now.Add(-maxWait)); len(stale) > 0 {
+			q.settle(stale, nil, ErrBehind)
+		}
 	}
 	if now.Sub(q.swept) > forgetAfter/2 {
 		q.swept = now
-		maps.DeleteFunc(q.known, func(_ K, s *state) bool {
-			return !s.open && min(now.Sub(s.asked), now.Sub(s.since)) > forgetAfter
-		})
+		for key, s := range q.known {
+			if !s.open && min(now.Sub(s.asked), now.Sub(s.since)) > forgetAfter {
+				q.forget(key, s)
+			}
+		}
 	}
 }
 
-// take removes the items that have waited longest.
-func (q *Queue[K, T]) take(count int) []request[T] {
-	batch := slices.Clone(q.waiting[:count])
-	clear(q.waiting[:count])
-	q.waiting = q.waiting[count:]
-	return batch
+func (q *Queue[K, T]) forget(key K, s *state) {
+	delete(q.known, key)
+	if q.knownOf[s.signer]--; q.knownOf[s.signer] == 0 {
+		delete(q.knownOf, s.signer)
+	}
 }
 
 // await releases the lock until some items are settled, or patience ends.
@@ -197,7 +211,7 @@ func (q *Queue[K, T]) await(states []*state, patience time.Duration) {
 }
 
 func (q *Queue[K, T]) startCalls() {
-	for q.calls < q.Parallel && q.starting*q.batches.Size(len(q.waiting), q.Parallel) < len(q.waiting) {
+	for q.calls < q.Parallel && q.starting*q.batches.Size(q.waiting.count, q.Parallel) < q.waiting.count {
 		q.calls++
 		q.starting++
 		go q.work()
@@ -209,8 +223,8 @@ func (q *Queue[K, T]) work() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.starting--
-	for len(q.waiting) > 0 && q.life.Err() == nil {
-		batch := q.take(q.batches.Size(len(q.waiting), q.Parallel))
+	for q.waiting.count > 0 && q.life.Err() == nil {
+		batch := q.waiting.take(q.batches.Size(q.waiting.count, q.Parallel))
 		q.mu.Unlock()
 		q.judge(batch)
 		q.mu.Lock()
@@ -278,8 +292,8 @@ func (q *Queue[K, T]) probe() {
 		}
 		q.mu.Lock()
 		q.sweep(time.Now())
-		if probing = q.faults.lasted(0); probing && len(q.waiting) == 0 {
-			q.waiting = append(q.waiting, request[T]{*q.sample, &state{since: time.Now()}})
+		if probing = q.faults.lasted(0); probing && q.waiting.count == 0 {
+			q.waiting.add(request[T]{*q.sample, &state{since: time.Now()}})
 			q.startCalls()
 		}
 		q.probing = probing

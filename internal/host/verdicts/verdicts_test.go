@@ -15,7 +15,7 @@ import (
 type judgeFunc = func(context.Context, []int) ([]judge.Verdict, error)
 
 func newQueue(t *testing.T, f judgeFunc) *Queue[int, int] {
-	return New[int](t.Context(), Config[int]{Judge: f, Parallel: 16, LongestPause: time.Second})
+	return New(t.Context(), Config[int, int]{Judge: f, Parallel: 16, LongestPause: time.Second})
 }
 
 func ask(q *Queue[int, int], first, count int) []judge.Verdict {
@@ -89,7 +89,7 @@ func TestAJudgeThatHangsTakesBoundedMemory(t *testing.T) {
 			}
 			time.Sleep(50 * time.Millisecond)
 			q.mu.Lock()
-			waiting, known := len(q.waiting), len(q.known)
+			waiting, known := q.waiting.count, len(q.known)
 			q.mu.Unlock()
 			if waiting > maxQueued || known > 5*maxQueued {
 				t.Fatalf("%d items wait, and %d are known", waiting, known)

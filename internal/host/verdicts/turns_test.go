@@ -1,0 +1,42 @@
+package verdicts
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/judge"
+)
+
+// The judge manages 2,000 votes a second. One voter casts its allowed 10,000, and fifty others 500 in all.
+func TestALoudVoterKeepsTheJudgeFromNoOther(t *testing.T) {
+	type vote struct{ voter, number, tick int32 }
+	synctest.Test(t, func(t *testing.T) {
+		q := New(t.Context(), Config[vote, vote]{
+			Parallel: 2, LongestPause: time.Second, Signer: func(v vote) ident.Key { return ident.Key{byte(v.voter)} },
+			Judge: func(_ context.Context, votes []vote) ([]judge.Verdict, error) {
+				time.Sleep(time.Duration(len(votes)) * time.Millisecond)
+				return make([]judge.Verdict, len(votes)), nil
+			},
+		})
+		var open []vote
+		for tick := range int32(100) { // of 100 ms
+			for i := range int32(1050) {
+				open = append(open, vote{max(0, i-999), i, tick})
+			}
+			var undecided []vote
+			for i, verdict := range q.Ask(open, func(i int) vote { return open[i] }, 0) {
+				if v := open[i]; verdict != judge.Accept && tick-v.tick < 80 {
+					if undecided = append(undecided, v); v.voter != 0 && tick-v.tick > 10 && !t.Failed() {
+						t.Error("a quiet voter's vote has no verdict after a second")
+					}
+				}
+			}
+			open = undecided
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(time.Minute) // for the calls to end
+	})
+}

@@ -1,0 +1,23 @@
+# One voter kept the judge from all the others
+
+**Found by** reading the stated limits (a model), and reproduced in virtual time.
+
+## How it showed
+
+A judge managed 2,000 votes a second. One listed key cast its allowed 10,000, and the others' 500 a second got no verdict in time.
+
+## Cause
+
+All items waited in one queue, in the order of their coming, under one bound.
+
+## Fix
+
+Signers take turns, and each gets only as much of the queue, and of the memory of verdicts, as it leaves free. The judge of blocks has the same rule for producers.
+
+## Test
+
+`TestALoudVoterKeepsTheJudgeFromNoOther`.
+
+## Cost
+
+Both bounds have doubled, so that a lone signer has what it had. Many loud ones together can so take twice the memory.

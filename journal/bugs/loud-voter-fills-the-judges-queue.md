@@ -20,4 +20,4 @@ Signers take turns, and each gets only as much of the queue, and of the memory o
 
 ## Cost
 
-Both bounds have doubled, so that a lone signer has what it had. Many loud ones together can so take twice the memory.
+Both bounds have doubled, so that a lone signer has what it had. Many loud ones together can so take twice the memory. `BenchmarkJudgedVotes/100B/go` gave a 95th percentile of 128 and 138 ms before, and 125 and 141 ms after, on a busy machine.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -380,4 +381,41 @@ func TestAFalseSignatureUsesNoNumber(t *testing.T) {
 	guard, err := larkcast.OpenGuard(path, sharedPrivate)
 	must(t, err)
 	must(t, signHeader(guard, "test", block.Header{Seq: 1, Size: 2}))
+}
+
+// rolledBack returns a guard that has signed the blocks 1 and 2, and whose record is from before the second.
+func rolledBack(t *testing.T) (*larkcast.Guard, string) {
+	guard, path := newGuard(t, sharedPrivate)
+	must(t, signHeader(guard, "a", block.Header{Seq: 1}))
+	backup, err := os.ReadFile(path)
+	must(t, err)
+	must(t, signHeader(guard, "a", block.Header{Seq: 2}))
+	must(t, os.WriteFile(path, backup, 0o600))
+	return guard, path
+}
+
+func wantBlock2Refused(t *testing.T, guard *larkcast.Guard) {
+	t.Helper()
+	if err := signHeader(guard, "a", block.Header{Seq: 2, Hash: ident.Hash{1}}); !isSigned(err) {
+		t.Fatalf("another block 2 is not refused: %v", err)
+	}
+}
+
+func TestAnOpenGuardMendsARecordThatIsRolledBack(t *testing.T) {
+	t.Parallel()
+	guard, path := rolledBack(t)
+	wantBlock2Refused(t, guard)
+	must(t, signHeader(guard, "a", block.Header{Seq: 2}))
+	guard, err := larkcast.OpenGuard(path, sharedPrivate)
+	must(t, err)
+	wantBlock2Refused(t, guard)
+}
+
+func TestAGuardThatOpensARolledBackRecordSignsNoNumberAgain(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "another block 2 is not refused")
+	_, path := rolledBack(t)
+	guard, err := larkcast.OpenGuard(path, sharedPrivate)
+	must(t, err)
+	wantBlock2Refused(t, guard)
 }

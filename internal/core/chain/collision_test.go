@@ -125,7 +125,7 @@ func TestAReaderGetsASiblingThatLooksLikeOneThatItHasHad(t *testing.T) {
 }
 
 func TestAReaderGetsALookalikeOnANodeThatLacksTheVersionThatItHasHad(t *testing.T) {
-	knownbug.Expect(t, "the stream hands the blocks over")
+	t.Parallel()
 	w := relayWorld(t)
 	trunk := w.nodes[1].branch(nil, 3)
 	w.spread(trunk...)
@@ -133,6 +133,24 @@ func TestAReaderGetsALookalikeOnANodeThatLacksTheVersionThatItHasHad(t *testing.
 	one, other := lookalikes(trunk[0].Producer, trunk[0].Hash)
 	missed := w.sign(0, 2, trunk[0].Hash, other)
 	w.nodes[1].push(w.sign(0, 2, trunk[0].Hash, one), one)
+	w.nodes[2].push(missed, other)
+	w.run(time.Second)
+	reader := stream.Follow(w.nodes[1].Store, nil)
+	events(reader)
+	w.handsOver(stream.Follow(w.nodes[2].Store, reader.Cursor()), missed)
+}
+
+func TestAReaderThatHasMetNoForkGetsALookalikeOnANodeThatLacksItsBranch(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the stream hands the blocks over")
+	w := relayWorld(t)
+	first := w.nodes[1].branch(nil, 1)[0]
+	w.spread(first)
+	w.isolate(1)
+	one, other := lookalikes(first.Producer, first.Hash)
+	taken, missed := w.sign(0, 2, first.Hash, one), w.sign(0, 2, first.Hash, other)
+	w.nodes[1].push(taken, one)
+	w.nodes[1].branch(taken, 1)
 	w.nodes[2].push(missed, other)
 	w.run(time.Second)
 	reader := stream.Follow(w.nodes[1].Store, nil)

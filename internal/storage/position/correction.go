@@ -33,8 +33,8 @@ func (v *view) findCorrections() {
 // tookCorrected reports whether a reader that has a correction's body has had it as accepted, or chose to begin after it.
 func (t *tree) tookCorrected(v *view, b *verdict) bool {
 	return b.Seq <= t.began || v.find(b.Seq, func(twin *verdict) bool {
-		header := short(twin.Ref())
-		names := func(end *branch) bool { return end.refAt(b.Seq) == header }
+		header := refOf(twin.Ref())
+		names := func(end *branch) bool { return end.refAt(b.Seq).fits(twin.Ref()) }
 		return twin.corrects && twin.Hash == b.Hash && (slices.Contains(t.had, uint32(header)) || slices.ContainsFunc(t.branches, names))
 	}) != nil
 }
@@ -44,7 +44,7 @@ func (t *tree) tookCorrected(v *view, b *verdict) bool {
 // It does the same for a block whose ref names another body too.
 func (t *tree) nameHeader(b Block, on *branch, versions []Block) {
 	alike := func(other Block) bool {
-		return other.Hash != b.Hash && (short(b.Lineage).names(other) || short(other.Lineage).names(b))
+		return other.Hash != b.Hash && (refOf(b.Lineage).half().names(other) || refOf(other.Lineage).half().names(b))
 	}
 	if slices.ContainsFunc(versions, alike) {
 		t.had = putFirst(t.had, Position{b.Producer, b.Seq, b.Hash}.checksum(), maxHad)
@@ -52,6 +52,6 @@ func (t *tree) nameHeader(b Block, on *branch, versions []Block) {
 	if slices.ContainsFunc(versions, func(other Block) bool { return corrects(b, other) }) {
 		t.branches = append(t.branches, on.upTo(b.Seq, b.Ref()))
 	} else if b.Replaces && !b.Rejected && len(versions) == 1 {
-		t.had = putFirst(t.had, uint32(short(b.Ref())), maxHad)
+		t.had = putFirst(t.had, uint32(refOf(b.Ref())), maxHad)
 	}
 }

@@ -3,12 +3,17 @@ package position
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
-const refSize = 4
+const (
+	refSize = 4
+	// maxAnchors is the longest result of packAnchors.
+	maxAnchors = (1+MaxEnds)*(1+(nearAnchors+anchorLevels)*refSize) + binary.MaxVarintLen64 + (MaxSettled+1+maxHad)*refSize
+)
 
 // input reads a binary form. Past its end it gives zeros, and notes that.
 type input struct {
@@ -66,7 +71,8 @@ func appendUvarints(b []byte, numbers ...uint64) []byte {
 
 // Mark packs a tree.
 func (t *tree) Mark() Mark {
-	return Mark{Position: t.Position, ends: t.packEnds(), anchors: t.packAnchors(), network: t.network}
+	ends := t.packEnds()
+	return Mark{Position: t.Position, ends: ends, anchors: t.packAnchors(ends), network: t.network}
 }
 
 // What comes between the branches of a mark and their claims.
@@ -108,9 +114,11 @@ func (t *tree) packEnds() string {
 // packAnchors writes those of the main branch first, and the nearest first, since a cursor may cut them short.
 // Any other branch has only those above the ones that it shares with the main branch.
 // Where the reader began and what it has settled and had come last, since to forget those also causes only repeats.
-func (t *tree) packAnchors() string {
+// After a fork the upper halves of the ends follow.
+func (t *tree) packAnchors(ends string) string {
 	numbers, b := anchoredNumbers(t.Seq), make([]byte, 0, 128)
-	hasTail := t.began > 0 || len(t.settled)+len(t.had) > 0
+	uppers := t.uppers(ends)
+	hasTail := t.began > 0 || len(t.settled)+len(t.had)+len(uppers) > 0
 	for i, end := range t.branches {
 		own := end.among(numbers)
 		for len(own) > 0 {
@@ -118,12 +126,12 @@ func (t *tree) packAnchors() string {
 			if i > 0 {
 				implied = t.main().anchorAt(seq)
 			}
-			if end.anchorAt(seq) != implied {
+			if end.anchorAt(seq).half() != implied.half() {
 				break
 			}
 			own = own[:len(own)-1]
 		}
-		if len(own) == 0 && len(t.branches) == 1 && !hasTail {
+		if len(own) == 0 && !hasTail {
 			return ""
 		}
 		b = append(b, byte(len(own)))
@@ -135,13 +143,29 @@ func (t *tree) packAnchors() string {
 		b = appendUvarints(b, t.began)
 	}
 	ids := t.settled
-	if len(t.had) > 0 {
+	if len(t.had)+len(uppers) > 0 {
 		ids = slices.Concat(ids, []uint32{0}, t.had)
+	}
+	if len(uppers) > 0 {
+		ids = slices.Concat(ids, []uint32{0}, uppers)
 	}
 	for _, id := range ids {
 		b = binary.BigEndian.AppendUint32(b, id)
 	}
-	return string(b)
+	return string(b[:min(len(b), maxAnchors)])
+}
+
+// uppers returns the upper halves of a fork's ends, after a checksum of those. An earlier release takes them for
+// settled records, and so keeps them while it moves the ends.
+func (t *tree) uppers(ends string) []uint32 {
+	if len(t.branches) == 1 || !slices.ContainsFunc(t.branches, func(b *branch) bool { return b.ref != b.ref.half() }) {
+		return nil
+	}
+	ids := []uint32{crc32.ChecksumIEEE([]byte(ends))}
+	for _, end := range t.branches {
+		ids = append(ids, uint32(end.ref>>32))
+	}
+	return ids
 }
 
 // among returns those of some falling numbers at which a branch can have anchors.
@@ -177,6 +201,14 @@ func (m Mark) tree() tree {
 	}
 	t.began = in.uvarint()
 	t.settled, t.had = in.ids(MaxSettled), in.ids(maxHad)
+	if len(in.rest) == 0 || in.uint32() != crc32.ChecksumIEEE([]byte(m.ends)) {
+		return t
+	}
+	for _, end := range t.branches {
+		if upper := ref(in.uint32()); end.ref != 0 {
+			end.ref |= upper << 32
+		}
+	}
 	return t
 }
 
@@ -211,7 +243,6 @@ func (m Mark) unpackEnds() tree {
 
 // wellFormed reports whether a mark from outside is one that a tree packs to.
 func (m Mark) wellFormed() bool {
-	const maxAnchors = (1+MaxEnds)*(1+(nearAnchors+anchorLevels)*refSize) + binary.MaxVarintLen64 + (MaxSettled+1+maxHad)*refSize
 	switch {
 	case m.Seq == 0 || m.Seq > MaxSeq || len(m.anchors) > maxAnchors:
 		return false

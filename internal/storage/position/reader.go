@@ -104,7 +104,7 @@ func (r *Reader) Began() uint64 { return r.began }
 
 // Missed reports whether the reader has passed the number of a branch's end, since its start, without taking that block.
 func (r *Reader) Missed(end Position, lineage block.Ref) (perhaps, surely bool) {
-	took := func(b *branch) bool { return b.ref == short(lineage) || b.anchorAt(end.Seq) == short(lineage) }
+	took := func(b *branch) bool { return b.ref.fits(lineage) || b.anchorAt(end.Seq).fits(lineage) }
 	perhaps = r.began < end.Seq && end.Seq <= r.Seq && end != r.Position && !slices.ContainsFunc(r.branches, took)
 	return perhaps, perhaps && end.Seq > r.vague
 }
@@ -286,7 +286,7 @@ func (r *Reader) take(b Block, versions []Block, network Network) {
 // nameOrForget follows the leaving of a branch whose end only the Position's hash named.
 func (r *Reader) nameOrForget(left *branch) {
 	if end := r.view.find(left.last, func(held *verdict) bool { return held.by == left }); end != nil {
-		left.ref = short(end.Lineage)
+		left.ref = refOf(end.Lineage)
 	} else {
 		r.forget(left)
 	}
@@ -338,7 +338,7 @@ func (r *Reader) branchBefore(b Block) *branch {
 		parent.by = r.link(parent.Block)
 	}
 	for _, end := range r.branches {
-		isParent := end.ref != 0 && end.ref == short(b.Parent) || parent != nil && end.ref.names(parent.Block)
+		isParent := end.ref != 0 && end.ref.fits(b.Parent) || parent != nil && end.ref.names(parent.Block)
 		if end.last == b.Seq-1 && isParent && (end != r.main() || b.Prev == r.Hash) {
 			return end
 		}

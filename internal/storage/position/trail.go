@@ -29,7 +29,7 @@ func (t *tree) followTrail(history History) {
 			t.trail = nil
 			return
 		}
-		at = name{anchor{at.seq - 1, short(h.Parent)}, h.Prev}
+		at = name{anchor{at.seq - 1, refOf(h.Parent)}, h.Prev}
 		main.first = max(main.low, min(main.first, at.seq))
 	}
 }
@@ -46,7 +46,7 @@ func (t *tree) keepStartOfTrail(v *view) {
 		end = next
 	}
 	if end != nil {
-		t.branches = append(t.branches, &branch{low: 1, first: v.first, last: end.Seq, below: noVersion, ref: short(end.Lineage)})
+		t.branches = append(t.branches, &branch{low: 1, first: v.first, last: end.Seq, below: noVersion, ref: refOf(end.Lineage)})
 		t.trim()
 	}
 }

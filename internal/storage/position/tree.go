@@ -22,13 +22,20 @@ const (
 	maxHad = MaxSettled - 1
 )
 
-// ref is the first bytes of a header's lineage. Zero is unknown.
-type ref uint32
+// ref is a header's lineage with its halves swapped. Zero is unknown. So is an upper half of zero: a key can search for
+// two lineages that agree in one half, but a mark has room for both only in the ends of a fork.
+type ref uint64
 
-func short(lineage block.Ref) ref { return ref(lineage >> 32) }
+func refOf(lineage block.Ref) ref { return ref(bits.RotateLeft64(uint64(lineage), 32)) }
+
+// half returns the part that every mark keeps.
+func (r ref) half() ref { return ref(uint32(r)) }
+
+// fits reports whether r may stand for a lineage.
+func (r ref) fits(lineage block.Ref) bool { return r == refOf(lineage) || r == refOf(lineage).half() }
 
 // names reports whether r stands for a block. Older stores have a header's own ref in place of its lineage.
-func (r ref) names(b Block) bool { return r != 0 && (short(b.Lineage) == r || short(b.Ref()) == r) }
+func (r ref) names(b Block) bool { return r != 0 && (r.fits(b.Lineage) || r.fits(b.Ref())) }
 
 // anchor is an earlier block of a branch. A node that lacks the branch's end takes up the walk there.
 type anchor struct {
@@ -108,14 +115,14 @@ func (b *branch) refAt(seq uint64) ref {
 // upTo returns the part of a branch that ends in one of its blocks.
 func (b *branch) upTo(seq uint64, lineage block.Ref) *branch {
 	anchors := slices.DeleteFunc(slices.Clone(b.anchors), func(a anchor) bool { return a.seq >= seq })
-	return &branch{low: b.low, first: min(b.first, seq+1), last: seq, below: b.below, ref: short(lineage), anchors: anchors}
+	return &branch{low: b.low, first: min(b.first, seq+1), last: seq, below: b.below, ref: refOf(lineage), anchors: anchors}
 }
 
 // extend moves the end of a branch to its child, in a mark at head.
 func (b *branch) extend(child Block, head uint64) {
 	b.anchors = append(b.anchors, anchor{b.last, b.ref})
 	b.anchors = slices.DeleteFunc(b.anchors, func(a anchor) bool { return a.ref == 0 || !anchored(a.seq, head) })
-	b.last, b.ref = child.Seq, short(child.Lineage)
+	b.last, b.ref = child.Seq, refOf(child.Lineage)
 }
 
 // extendToParent moves the end of a branch over a fold, to the parent of the block above that.

@@ -239,7 +239,7 @@ func (n name) matches(b *verdict) bool {
 // precedes reports whether a block of the next number may be a child of the named one.
 func (n name) precedes(next *verdict) bool {
 	sameBody := !n.hasHash() || next.Prev == n.hash
-	return sameBody && (n.ref == 0 || next.Parent == 0 || short(next.Parent) == n.ref)
+	return sameBody && (n.ref == 0 || next.Parent == 0 || n.ref.fits(next.Parent))
 }
 
 // check says whether a held header bears a name out, and if not, whether one has another block in its place.
@@ -264,10 +264,10 @@ func (v *view) walk(b *branch, hash ident.Hash) {
 			continue
 		}
 		if below := v.beforeFold(at.seq); below != nil {
-			at = name{anchor{below.Seq, short(below.Lineage)}, below.Hash}
+			at = name{anchor{below.Seq, refOf(below.Lineage)}, below.Hash}
 			continue
 		}
-		at = name{anchor{at.seq - 1, short(h.Parent)}, h.Prev}
+		at = name{anchor{at.seq - 1, refOf(h.Parent)}, h.Prev}
 		if at.ref == 0 {
 			at.ref = b.anchorAt(at.seq)
 		}
@@ -319,7 +319,7 @@ func take(versions []verdict, hash ident.Hash) {
 func (v *view) infer(at name) *block.Header {
 	for _, parent := range v.versions(at.seq - 1) {
 		child := block.Child(parent.Producer, parent.Hash, parent.Lineage, at.hash)
-		if short(child.Lineage()) == at.ref {
+		if at.ref.fits(child.Lineage()) {
 			return child
 		}
 	}

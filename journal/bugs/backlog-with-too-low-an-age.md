@@ -32,3 +32,5 @@ A sole holder that shows the first block, calls it new and only then shows the r
 
 A reviewer (a model) found no way: a greedy key could backdate a signed time too. The note says only that blocks come too fast, which is true, but the manual blamed their producer, and no longer does.
 Nothing tested that the waiting blocks all arrive. `TestTheRoomForAHistoryThatANewNodeFindsIsNotForLaterBlocks` now does.
+
+`TestABacklogThatItsOnlyHolderShowsPieceByPieceAsNewComesAtOnce` shows what is left, and is expected to fail.

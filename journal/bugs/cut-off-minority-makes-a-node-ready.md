@@ -36,4 +36,4 @@ After most of a network dies at once, a node that restarts needs `force-ready` f
 - An even split has no minority. A minority that is large enough to fill its tables again stops being outnumbered. Peers of earlier releases never say that they are.
 - A start can end in the first seconds of a partition, before its peers have tried their contacts.
 - A node that remembers nobody is still ready once most bootstrap nodes answer, on whichever side.
-- It does not end [the reuse of a number after a lost disk](lost-disk-reuses-number.md), where the node starts on the large side. `TestAKeyThatLosesItsDiskInAPartitionSignsNoNumberAgain` is expected to fail.
+- It does not end [the reuse of a number after a lost disk](lost-disk-reuses-number.md), where the node starts on the large side. `TestALostDiskInAPartitionSignsNoNumberAgain` is expected to fail.

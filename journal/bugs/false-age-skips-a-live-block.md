@@ -12,12 +12,20 @@ A header has no time, so an age is its holders' word. It is checked with a secon
 
 ## Fix
 
-**Open.** None was built. A signed time needs a new header that released nodes would not take, and would make retention depend on the producer's clock.
+An age that no second holder bears out counts only as far back as the node's last run. The rest is kept as downtime, which expires nothing. A sentry's word still counts.
 
 ## Test
 
-`TestAnOnlyHoldersFalseAgeMakesNoJoinerSkipALiveBlock`, which is expected to fail.
+`TestAnOnlyHoldersFalseAgeMakesNoJoinerSkipALiveBlock`.
 
 ## Cost
 
-None yet.
+A node that restarts while it is behind, and then catches up from a single holder, keeps those blocks for longer: at most for a whole retention from its restart.
+
+## What is left
+
+**Open** where the nodes that fetch the block are new, or were away for as long as the false age. `TestAFalseAgeThatNoNodeCanDisproveMakesNoJoinerSkipALiveBlock` is expected to fail.
+They get the same bytes whether the holder published the block an hour ago or just now. A signed time would not help, since this holder is the producer.
+Only a rule that takes every such block for new serves both runs. Each node that catches up from one holder would then begin the retention afresh, so a network of two would outgrow its disks. `TestATrueAgeIsKeptThoughOnlyOnePeerHasTheBlock` forbids that.
+
+Two liars that are both asked are still believed. The same bound could apply to them, but every node that restarts while it is behind would then pay the cost above. It was not built.

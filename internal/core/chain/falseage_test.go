@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 func TestOnePeersFalseAgeDoesNotTakeABlockOutOfTheWindow(t *testing.T) {
@@ -53,4 +56,61 @@ func TestATrueAgeIsKeptThoughOnlyOnePeerHasTheBlock(t *testing.T) {
 	if age, _ := n.Store.Age(h, n.env.Now()); age < 3*time.Minute {
 		t.Errorf("catch-up has reset the age to %v", age)
 	}
+}
+
+func TestAnOnlyHoldersFalseAgeMakesNoJoinerSkipALiveBlock(t *testing.T) {
+	t.Parallel()
+	joinAfterAFalseAge(t, 0)
+}
+
+func TestAFalseAgeThatNoNodeCanDisproveMakesNoJoinerSkipALiveBlock(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "every node has the blocks")
+	joinAfterAFalseAge(t, window)
+}
+
+// joinAfterAFalseAge has a block's only holder call it old, to nodes that were stopped for some time before it was published.
+func joinAfterAFalseAge(t *testing.T, stopped time.Duration) {
+	w := newWorld(t, 6, 1)
+	liar, joiner := w.nodes[0], w.nodes[5]
+	for _, n := range w.nodes[1:] {
+		n.kill()
+	}
+	if stopped > 0 {
+		w.run(stopped)
+		liar.turn(liar.ForceReady)
+	}
+	h := liar.answer(w.body(100), 0).Header
+	liar.alter = func(m wire.Message) wire.Message {
+		if headers, ok := m.(*wire.Headers); ok {
+			for i := range headers.Entries {
+				headers.Entries[i].AgeMs = uint32((window - time.Second).Milliseconds())
+			}
+		}
+		return m
+	}
+	for _, n := range w.nodes[1:5] {
+		n.start()
+	}
+	w.spread(h)
+	liar.kill()
+	w.run(20 * time.Second)
+	joiner.bootstrap = chain.BootstrapAt(w.nodes[1].address())
+	joiner.restart(memfs.New())
+	w.ready(joiner)
+	w.spread(h)
+}
+
+func TestABacklogThatItsOnlyHolderShowsPieceByPieceAsNewComesAtOnce(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it has the backlog")
+	w, late, missed := backlogWorld(t)
+	late.restart(memfs.New())
+	late.turn(late.ForceReady)
+	body, err := w.nodes[0].Store.Read(missed[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	late.push(missed[0], body)
+	w.meetsALyingMinority(late, missed)
 }

@@ -7,12 +7,11 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
-	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 func TestALostDiskInAPartitionSignsNoNumberAgain(t *testing.T) {
-	knownbug.Expect(t, "is confirmed twice")
+	knownbug.Expect(t, "is signed again")
 	w := newWorld(t, 9, 1)
 	n := w.nodes[0]
 	w.isolate(0, 1, 2, 3)
@@ -20,38 +19,9 @@ func TestALostDiskInAPartitionSignsNoNumberAgain(t *testing.T) {
 	w.isolate(1, 2, 3)
 	n.restart(memfs.New())
 	w.run(20 * time.Second)
-	second := n.answer(w.body(100), 0)
-	if w.run(10 * time.Second); second.Confirmed && second.Header.Seq == first.Seq {
-		t.Errorf("number %d is confirmed twice", first.Seq)
+	if second := n.answer(w.body(100), 0); second.Header != nil && second.Header.Seq == first.Seq {
+		t.Errorf("number %d is signed again", first.Seq)
 	}
-}
-
-func TestAnOnlyHoldersFalseAgeMakesNoJoinerSkipALiveBlock(t *testing.T) {
-	knownbug.Expect(t, "every node has the blocks")
-	w := newWorld(t, 6, 1)
-	liar, joiner := w.nodes[0], w.nodes[5]
-	for _, n := range w.nodes[1:] {
-		n.kill()
-	}
-	h := liar.answer(w.body(100), 0).Header
-	liar.alter = func(m wire.Message) wire.Message {
-		if headers, ok := m.(*wire.Headers); ok {
-			for i := range headers.Entries {
-				headers.Entries[i].AgeMs = uint32((window - time.Second).Milliseconds())
-			}
-		}
-		return m
-	}
-	for _, n := range w.nodes[1:5] {
-		n.start()
-	}
-	w.spread(h)
-	liar.kill()
-	w.run(20 * time.Second)
-	joiner.bootstrap = chain.BootstrapAt(w.nodes[1].address())
-	joiner.restart(memfs.New())
-	w.ready(joiner)
-	w.spread(h)
 }
 
 func TestTwoMachinesBehindOneDualStackNameAreNotBothAQuorum(t *testing.T) {

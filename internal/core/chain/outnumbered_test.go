@@ -7,7 +7,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/signer"
-	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 // tenWithStandby has ten nodes that hold a block of the first. The last can sign with its key.
@@ -76,20 +75,6 @@ func TestANodeStartsByItselfAfterMostThatItRemembersHaveLeftOneByOne(t *testing.
 	}
 	n.restart(nil)
 	w.ready(n)
-}
-
-func TestAKeyThatLosesItsDiskInAPartitionSignsNoNumberAgain(t *testing.T) {
-	knownbug.Expect(t, "is signed again")
-	w, n, _ := tenWithStandby(t)
-	w.isolate(0, 6, 7, 8)
-	first := n.publish(100)
-	n.kill()
-	w.isolate(6, 7, 8)
-	n.restart(memfs.New())
-	w.ready(n)
-	if p := n.submit(chain.Request{Body: w.body(100)}); p.Header != nil && p.Header.Seq == first.Seq {
-		t.Errorf("number %d is signed again", first.Seq)
-	}
 }
 
 func TestVisitorsThatHaveLeftKeepNoRestartUnready(t *testing.T) {

@@ -85,7 +85,7 @@ func (ws *Wants) nextHolder(l *logs.Log, c *ageCheck) (holder *peer.Peer, more b
 		if c.tries < ageTries && (holder != nil || !ws.heads.KnowsHolders()) {
 			break
 		}
-		c.wants[0].doubt = nil
+		ws.takeUnchecked(c.wants[0])
 	}
 	if len(c.wants) > 0 && holder == nil {
 		c.tries++
@@ -95,4 +95,14 @@ func (ws *Wants) nextHolder(l *logs.Log, c *ageCheck) (holder *peer.Peer, more b
 	}
 	ws.saver.SaveNext()
 	return holder, len(c.wants) > 0
+}
+
+// takeUnchecked ends the doubt about an age that no second holder has borne out. Unless it is a sentry's, it counts only as far back
+// as the node's last run, when its peers did not have the block. The rest is kept as downtime, which expires nothing.
+func (ws *Wants) takeUnchecked(w *Want) {
+	w.doubt = nil
+	left := ws.node.Started - ws.node.Store.LastStop()
+	if w.Born < left && ws.ranBefore && w.Header.Seq >= w.Log.Base && !ws.node.Table.BehindSentries() {
+		w.Born, w.Downtime = left, w.Downtime+left-w.Born
+	}
 }

@@ -41,11 +41,12 @@ type Wants struct {
 	announcements announcements
 	validation    validation
 	hints         hintJudge
+	ranBefore     bool // the store is from an earlier run
 }
 
 // New returns a Wants that awaits nothing. application, if set, judges the genuine headers that peers send.
 func New(node *local.Node, application func(*block.Header) judge.Verdict) *Wants {
-	ws := &Wants{node: node}
+	ws := &Wants{node: node, ranBefore: node.Store.Begun()}
 	ws.application, ws.byRef = application, map[block.Ref]*Want{}
 	ws.validation.rejected = rejections{}
 	ws.RememberRejections(sharedRejections)

@@ -263,3 +263,42 @@ func TestALongRunOfDeferredAndReplacedPredecessorsStopsNoKey(t *testing.T) {
 		}
 	}
 }
+
+func TestLostVersionsInARowExcuseNoPredecessorBelowThem(t *testing.T) {
+	t.Parallel()
+	for name, begin := range openOrBehindASentry {
+		for _, siblings := range []int{0, 2*wire.MaxStretches + 1} {
+			t.Run(fmt.Sprint(name, " beside ", siblings), func(t *testing.T) {
+				w := begin(t)
+				n := w.nodes[0]
+				w.deferBad()
+				w.isolate(0)
+				first := n.publishBad().Header
+				lost := []*block.Header{n.answer(w.body(5000), 2).Header, n.answer(w.body(5000), 3).Header}
+				last := n.answer(w.body(100), 4)
+				for i, h := range lost {
+					n.disk.Flip("0000000000000001.seg", int64(3000+5000*i))
+					if _, err := n.Store.Read(h); err == nil {
+						t.Fatal("the damage was not found")
+					}
+				}
+				w.nodes[1].branch(nil, 3) // as a standby would
+				for range siblings {
+					w.nodes[1].branch(nil, 1)
+				}
+				w.run(time.Second)
+				w.isolate()
+				w.run(10 * time.Second)
+				n.replace(2)
+				n.replace(3)
+				if w.run(15 * time.Second); last.Confirmed {
+					t.Fatal("block 4 is confirmed with no copy of block 1")
+				}
+				for _, n := range w.nodes {
+					n.Validate = nil
+				}
+				w.wantCopiesWhenConfirmed(last, first)
+			})
+		}
+	}
+}

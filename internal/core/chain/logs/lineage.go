@@ -109,7 +109,7 @@ func (ls *Set) NeedsPredecessor(h *block.Header) bool {
 	return ls.node.Store.Replacement(h.Producer, h.Seq-1) == nil && ls.node.Store.Find(h.Producer, h.Seq-1, h.Prev) == nil && !ls.PastWindow(h)
 }
 
-// Branch is what a replica must hold of a block and its predecessors: all that this node can trace.
+// Branch is what a replica must hold of a block: every held block that is or may be its predecessor.
 type Branch struct {
 	// Stretches begins with the block's own. They lie between the versions that are replaced or missing.
 	Stretches []wire.Stretch
@@ -117,10 +117,61 @@ type Branch struct {
 	Replaced []wire.Version
 	// Orphans has the blocks whose predecessors this node lacks.
 	Orphans []*block.Header
+	// Untraced, unless it is zero, is the number up to which any block may be a predecessor. The branch has them all.
+	Untraced uint64
+}
+
+// EndOf returns the last block of a stretch.
+func EndOf(s wire.Stretch) wire.Version { return wire.Version{Block: s.Block, Seq: s.Last} }
+
+// CompareVersions orders by number, and the versions of one by their refs.
+func CompareVersions(a, b wire.Version) int {
+	return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Block, b.Block))
 }
 
 // BranchOf returns the branch that ends with a block. It goes on below the base as far as the node holds every number.
-func (ls *Set) BranchOf(l *Log, h *block.Header) (b Branch) {
+func (ls *Set) BranchOf(l *Log, h *block.Header) Branch {
+	b := ls.Trace(l, h)
+	if b.Untraced == 0 {
+		return b
+	}
+	for _, end := range ls.endsThrough(l, b.Untraced) {
+		side := ls.Trace(l, end)
+		if ls.Replaced(end) { // a trace takes its first block for one that is being published
+			side = ls.Trace(l, &block.Header{Producer: l.Key, Seq: end.Seq + 1, Prev: end.Hash, Parent: end.Lineage()})
+			side.Stretches = side.Stretches[1:]
+		}
+		b.Stretches, b.Replaced = append(b.Stretches, side.Stretches...), append(b.Replaced, side.Replaced...)
+	}
+	slices.SortFunc(b.Stretches, func(x, y wire.Stretch) int { return CompareVersions(EndOf(y), EndOf(x)) })
+	slices.SortFunc(b.Replaced, func(x, y wire.Version) int { return CompareVersions(y, x) })
+	b.Stretches, b.Replaced = slices.Compact(b.Stretches), slices.Compact(b.Replaced)
+	return b
+}
+
+// endsThrough returns the held blocks up to a number that no other among them follows. One may come twice.
+func (ls *Set) endsThrough(l *Log, last uint64) []*block.Header {
+	ends, first := ls.node.Store.Versions(l.Key, last), ls.heldFrom(l.Key)
+	numbers := ls.node.Store.Unlinked(l.Key)
+	for _, f := range l.forks {
+		numbers = append(numbers, f.seq)
+	}
+	for _, seq := range numbers {
+		if seq < first || seq >= last {
+			continue
+		}
+		next := ls.node.Store.Versions(l.Key, seq+1)
+		for _, h := range ls.node.Store.Versions(l.Key, seq) {
+			if !h.NeededBy(next, nil) {
+				ends = append(ends, h)
+			}
+		}
+	}
+	return ends
+}
+
+// Trace is BranchOf without the blocks that are untraced.
+func (ls *Set) Trace(l *Log, h *block.Header) (b Branch) {
 	var floor uint64
 	first := ls.heldFrom(l.Key)
 	if first > 1 && first <= h.Seq {
@@ -142,6 +193,9 @@ func (ls *Set) BranchOf(l *Log, h *block.Header) (b Branch) {
 			before := ls.ancestor(h, s.First)
 			if before == nil && h.Seq > first {
 				b.Orphans, before = append(b.Orphans, h), ls.grandparent(h)
+			}
+			if before == nil && h.Seq >= first+2 && !ls.PastWindow(h) {
+				b.Untraced = h.Seq - 2
 			}
 			h = before
 		}

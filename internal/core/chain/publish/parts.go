@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
@@ -11,8 +10,8 @@ import (
 // parts is the progress of a block that has more stretches or replaced predecessors than one request can name. The node asks for
 // the lowest first. Each part gets its own receipts, and only those of the last confirm the block.
 type parts struct {
-	done    uint64       // the predecessors up to this number have had their receipts
-	end     uint64       // every request with the present salt covers them up to this one; zero if none has left any out
+	done    wire.Version // the predecessors up to this one have had their receipts
+	end     wire.Version // every request with the present salt covers them up to this one; zero if none has left any out
 	highest wire.Stretch // the first below the block's own, or zero
 }
 
@@ -22,22 +21,24 @@ func (p *parts) next(branch logs.Branch, covered wire.Stretch) (earlier []wire.S
 	if earlier = branch.Stretches[1:]; len(earlier) > 0 {
 		p.highest = earlier[0]
 	}
-	if len(earlier) > wire.MaxStretches && slices.Contains(earlier, covered) {
-		p.done = max(p.done, covered.Last)
+	if len(earlier) > wire.MaxStretches && slices.Contains(earlier, covered) && branch.Untraced == 0 && covered.Last > p.done.Seq {
+		p.done = logs.EndOf(covered)
 	}
-	return lowestOf(p, earlier, wire.MaxStretches, func(s wire.Stretch) uint64 { return s.Last }),
-		lowestOf(p, branch.Replaced, wire.MaxReplaced, func(v wire.Version) uint64 { return v.Seq })
+	return lowestOf(p, earlier, wire.MaxStretches, logs.EndOf),
+		lowestOf(p, branch.Replaced, wire.MaxReplaced, func(v wire.Version) wire.Version { return v })
 }
 
 // lowestOf returns as many of the items that are not done as fit, and ends the part with them if that is not all.
-func lowestOf[T any](p *parts, items []T, fit int, seq func(T) uint64) []T {
-	items = slices.DeleteFunc(items, func(item T) bool { return seq(item) <= p.done })
+func lowestOf[T any](p *parts, items []T, fit int, last func(T) wire.Version) []T {
+	items = slices.DeleteFunc(items, func(item T) bool { return logs.CompareVersions(last(item), p.done) <= 0 })
 	if over := len(items) - fit; over > 0 {
 		items = items[over:]
-		p.end = min(cmp.Or(p.end, seq(items[0])), seq(items[0]))
+		if end := last(items[0]); !p.more() || logs.CompareVersions(end, p.end) < 0 {
+			p.end = end
+		}
 	}
 	return items
 }
 
 // more reports whether another part follows the present one.
-func (p *parts) more() bool { return p.end != 0 }
+func (p *parts) more() bool { return p.end.Seq != 0 }

@@ -186,7 +186,7 @@ func (rc *Receipts) seekUnnamed(l *logs.Log, h *block.Header, m *wire.Confirm) (
 	if h == nil || named <= from {
 		return 0, false
 	}
-	orphans := rc.logs.BranchOf(l, h).Orphans
+	orphans := rc.logs.Trace(l, h).Orphans
 	if from < l.Base {
 		if root := rc.logs.Root(h); !rc.logs.PastWindow(root) {
 			orphans = append(orphans, root)

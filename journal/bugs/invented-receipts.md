@@ -51,3 +51,16 @@ Sentries stay trusted, since needing two would stop every publish while one is d
 
 `TestABootstrapNodeThatIsTheLastContactLeftCannotInventReceipts` and `TestABootstrapNodesWordCountsOnceAnotherContactHasTheBlock` replace two tests that pinned the old rule.
 `TestReceiptsThroughOnePeerCountIfTheOperatorNamedIt` now has a network with one reachable node.
+
+## Why a named relay is beyond a fix
+
+**Open.** `TestARelayThatTheOperatorNamedCannotInventReceipts` is expected to fail, for a sentry and for the only reachable node.
+
+All of the producer's datagrams go through the relay. In one run the relay is honest, and two more nodes behind it save the block. In the other it runs those two nodes itself, under keys that it has made, and drops their disks.
+The producer gets the same bytes at the same times. The first run must confirm, or no validator with one sentry could publish, nor any network with one reachable node. So the second does.
+
+| way out | why it fails |
+| --- | --- |
+| Signed receipts, or proofs of storage | The relay has the keys and the block. |
+| Receipts only from listed keys | A network may list one key, and replicas need not be listed. |
+| Need two sentries, if there are several | The liar's fellow may be down, and that must stop no publish. If it is up, it fetches the block itself, so there is an honest copy. |

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -52,8 +53,8 @@ func TestAnOnlyContactCannotInventReceipts(t *testing.T) {
 	}
 }
 
-func TestReceiptsThroughOnePeerCountIfTheOperatorNamedIt(t *testing.T) {
-	t.Parallel()
+// aroundOneReachable returns a world in which all are behind NAT but node 1, their bootstrap node.
+func aroundOneReachable(t *testing.T) *world {
 	w := idleWorld(t, 5, 1)
 	w.seed, w.nodes[0].strangers = w.nodes[1], 3
 	w.parted = func(a, b int) bool { return a != 1 && b != 1 }
@@ -64,6 +65,12 @@ func TestReceiptsThroughOnePeerCountIfTheOperatorNamedIt(t *testing.T) {
 		n.start()
 	}
 	w.ready(w.nodes...)
+	return w
+}
+
+func TestReceiptsThroughOnePeerCountIfTheOperatorNamedIt(t *testing.T) {
+	t.Parallel()
+	w := aroundOneReachable(t)
 	w.nodes[0].publish(100)
 	w.seed.restartWithNewKey() // which makes no second reachable node
 	w.run(2 * time.Second)
@@ -218,4 +225,55 @@ func (n *node) restartWithNewKey() {
 		}
 	}
 	n.restart(memfs.New())
+}
+
+// journal/bugs/invented-receipts.md shows that no rule can end this and still confirm through an honest relay.
+func TestARelayThatTheOperatorNamedCannotInventReceipts(t *testing.T) {
+	t.Parallel()
+	for name, begin := range map[string]func(*testing.T) *world{
+		"a sentry":                func(t *testing.T) *world { return sharedSentryWorld(t, 1, 0) },
+		"the only reachable node": aroundOneReachable,
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "confirmed by invented receipts")
+			w := begin(t)
+			w.nodes[1].inventReceipts()
+			p := w.nodes[0].answer(w.body(100), 0)
+			if w.run(15 * time.Second); p.Confirmed {
+				t.Error("the block is confirmed by invented receipts")
+			}
+		})
+	}
+}
+
+// besideFullDisks has a producer behind NAT that reaches only the nodes 1 to 3. Of those only node 1 saves blocks.
+func besideFullDisks(t *testing.T) *world {
+	w := idleWorld(t, 6, 1)
+	w.seed = w.nodes[5]
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.nodes[0].nat, w.nodes[0].strangers = true, 2
+	w.parted = func(a, b int) bool { return min(a, b) == 0 && max(a, b) > 3 }
+	w.nodes[2].alter, w.nodes[3].alter = fetchNothing, fetchNothing
+	return w
+}
+
+func TestContactsThatCannotSaveABlockRelayReceiptsToAProducerBehindNAT(t *testing.T) {
+	t.Parallel()
+	w := besideFullDisks(t)
+	p := w.nodes[0].answer(w.body(100), 0)
+	w.wantCopiesWhenConfirmed(p, p.Header)
+}
+
+func TestTwoOfEnoughContactsCannotInventThreeReceipts(t *testing.T) {
+	t.Parallel()
+	w := besideFullDisks(t)
+	w.nodes[1].inventReceipts()
+	w.nodes[2].inventReceipts()
+	p := w.nodes[0].answer(w.body(100), 0)
+	if w.run(time.Minute); p.Confirmed {
+		t.Error("the block is confirmed by invented receipts")
+	}
 }

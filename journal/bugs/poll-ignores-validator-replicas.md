@@ -21,3 +21,7 @@ The tester's script. `TestValidatorsCountAsReplicas` fails CI if validators give
 ## Cost
 
 Validators do not count as replicas.
+
+## Later
+
+No poll picks a version any more, so [validators give receipts again](validators-are-no-replicas.md).

@@ -1,4 +1,4 @@
-# Open: validators behind sentries do not count as replicas
+# Validators behind sentries did not count as replicas
 
 **Found by** the tester of the core (a model).
 
@@ -12,21 +12,28 @@ Receipts are asked only of contacts, and a private peer is none. The note `few_p
 
 ## Fix
 
-Only the note: behind sentries, `few_peers` shows once a block has had too few receipts for 10 s. `confirmations` must be within reach of the nodes that are not behind sentries.
+A sentry with fewer contacts than `confirmations` asks its private peers too: for its own blocks, and for those of another private peer. It must have heard most of the nodes that it remembers since the request,
+so a site that is cut off confirms nothing by itself.
 
 ## Test
 
-`TestAValidatorSaysThatItIsShortOfReceipts`. `TestValidatorsCountAsReplicas` is expected to fail.
+`TestValidatorsCountAsReplicas`, `TestValidatorsAreNoReplicasWhileTheirSentryHasEnoughContacts` and the fixture `cutOffSite`.
 
 ## Other options, and wrong guesses
 
-I built two fixes, and undid both, since each lost confirmed blocks where the bug only holds them up.
+Two earlier fixes were undone, at a time when only one version of a number could be confirmed.
 
 1. A sentry that was short of usable contacts also asked its private peers. A site that was cut off then confirmed by itself a number that a standby had confirmed outside.
 2. It did so only once it had heard most public nodes. That [confirmed twice at a heal](site-confirms-at-heal.md), and made [replicas that no other site can poll](poll-ignores-validator-replicas.md).
 
-Asking for receipts from most public nodes would cure the first of those, and not the second. Relaying for any asker would tell a stranger which sentry shields which validator.
+Streams now hand over [every version](../every-version.md), so neither of those two loses a block, and the second fix is back.
 
 ## Cost
 
-None.
+In such a small network, some of a confirmed block's copies can be out of reach while their sentries are down.
+
+## What is left
+
+**Open:** validators do not count for a producer at another site. `TestValidatorsCountAsReplicasForANodeAtAnotherSite` is expected to fail.
+To that producer, a sentry that passes on two validators' receipts sends the same bytes as a node that has made up two keys, and `TestAnOnlyContactCannotInventReceipts` forbids believing that.
+It would also tell a stranger which sentry shields which validator.

@@ -31,19 +31,27 @@ func sharedSentryWorld(t *testing.T, sentry int, validators ...int) *world {
 
 func TestValidatorsCountAsReplicas(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		sentry     int
-		validators []int
-	}{
-		"for each other":   {1, []int{0, 2, 3}},
-		"for their sentry": {0, []int{1, 2, 3}},
-		"for another node": {1, []int{2, 3}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "not within 10s: the block is confirmed")
-			w := sharedSentryWorld(t, c.sentry, c.validators...)
-			w.confirm(w.nodes[0].offer(w.body(100), 0))
-		})
+	for _, w := range []*world{sharedSentryWorld(t, 1, 0, 2, 3), sharedSentryWorld(t, 0, 1, 2, 3)} { // for each other, and for their sentry
+		p := w.nodes[0].answer(w.body(100), 0)
+		w.wantCopiesWhenConfirmed(p, p.Header)
+	}
+}
+
+func TestValidatorsCountAsReplicasForANodeAtAnotherSite(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "not within 10s: the block is confirmed")
+	w := sharedSentryWorld(t, 1, 2, 3)
+	w.confirm(w.nodes[0].offer(w.body(100), 0))
+}
+
+func TestValidatorsAreNoReplicasWhileTheirSentryHasEnoughContacts(t *testing.T) {
+	t.Parallel()
+	w := sharedSentryWorld(t, 1, 0, 2)
+	w.network.Confirmations = 2
+	w.nodes[3].alter, w.nodes[4].alter = withoutReceipts, withoutReceipts
+	p := w.nodes[0].answer(w.body(100), 0)
+	if w.run(15 * time.Second); p.Confirmed {
+		t.Error("the block is confirmed by its own site")
 	}
 }
 

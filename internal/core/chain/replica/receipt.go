@@ -26,7 +26,8 @@ type request struct {
 	at       env.Time
 	trusted  bool // it is from the producer's own node or a private peer
 	answered bool // it is kept on only to pass back the receipts and objections of others
-	// awaited has the contacts to which it was relayed, and whose receipts have yet to be passed back.
+	inwards  bool // it has been relayed to private peers
+	// awaited has the peers to which it was relayed, and whose receipts have yet to be passed back.
 	awaited []*peer.Peer
 }
 
@@ -53,28 +54,46 @@ func (rc *Receipts) OnConfirm(from *peer.Peer, m *wire.Confirm) {
 	}
 	a := request{from: from, confirm: m, at: rc.node.Now(), trusted: from.Key == l.Key || rc.node.IsPrivate(from)}
 	if m.Relay {
-		a.awaited = rc.relay(from, l, m)
+		rc.relay(&a, l, rc.node.Contacts())
+		rc.relayInwards(&a, l)
 	}
 	rc.keepRequest(l, a)
 	rc.AnswerRequests(l)
 	rc.Object(from, l)
 }
 
-// relay asks some contacts for receipts on a producer's behalf, and returns them. They can get a replaced block only
+// relay asks some of the given peers for receipts on a producer's behalf. They can get a replaced block only
 // through this node, so they are not asked for one that it does without.
-func (rc *Receipts) relay(from *peer.Peer, l *logs.Log, m *wire.Confirm) []*peer.Peer {
+func (rc *Receipts) relay(a *request, l *logs.Log, peers []*peer.Peer) {
+	from, m := a.from, a.confirm
 	onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked, Pending: m.Pending, Earlier: m.Earlier}
 	onward.Replaced = slices.DeleteFunc(slices.Clone(m.Replaced), func(v wire.Version) bool {
 		return v.Seq < rc.neededFrom(l, l.Base, m) || rc.excused(l, v)
 	})
-	contacts := rc.node.Sample(rc.node.Contacts(), block.MaxBeta, func(p *peer.Peer) bool { return p == from })
-	if !rc.node.Spend(from, len(contacts)*uplink.WireSize(onward)) {
-		return nil
+	asked := rc.node.Sample(peers, block.MaxBeta, func(p *peer.Peer) bool { return p == from })
+	if !rc.node.Spend(from, len(asked)*uplink.WireSize(onward)) {
+		return
 	}
-	for _, p := range contacts {
+	for _, p := range asked {
 		rc.node.Uplink.Send(p, wire.Control, onward)
 	}
-	return contacts
+	a.awaited = append(a.awaited, asked...)
+}
+
+// relayInwards passes one private peer's request to the others, if they are needed. Nobody else may learn of them.
+func (rc *Receipts) relayInwards(a *request, l *logs.Log) {
+	if !a.inwards && rc.node.IsPrivate(a.from) && rc.NeedsPrivatePeers(a.at) {
+		a.inwards = true
+		rc.relay(a, l, rc.node.Table.Private())
+	}
+}
+
+// NeedsPrivatePeers reports whether a sentry's private peers are to be asked for receipts. Their copies are out of reach while it
+// is down, so that takes too few contacts. Most nodes must have been heard since a time, or a site that is cut off would confirm by itself.
+func (rc *Receipts) NeedsPrivatePeers(since env.Time) bool {
+	answers := func(p *peer.Peer) bool { return !p.Gone && !p.Suspect() }
+	return len(rc.node.Table.Private()) > 0 && local.Count(rc.node.Contacts(), answers) < rc.node.Network.Confirmations &&
+		rc.memory.HeardShare(since) > 0.5
 }
 
 // keepRequest adds a request, in place of the one that it repeats. If there is no room, the peer that has the most loses its oldest.
@@ -235,6 +254,7 @@ func (rc *Receipts) PassReceipt(from *peer.Peer, m *wire.Receipt) {
 			if a := &rc.requests.Of(l).all[i]; a.confirm.Block == m.Block && slices.Contains(a.awaited, from) {
 				a.awaited = slices.DeleteFunc(a.awaited, func(p *peer.Peer) bool { return p == from })
 				rc.node.Answer(a.from, m)
+				rc.relayInwards(a, l)
 			}
 		}
 	}

@@ -13,14 +13,16 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 )
 
 // Receipts answers producers' requests for receipts, and relays them.
 type Receipts struct {
-	node  *local.Node
-	logs  *logs.Set
-	wants *intake.Wants
-	bases logs.Bases
+	node   *local.Node
+	logs   *logs.Set
+	wants  *intake.Wants
+	bases  logs.Bases
+	memory *quorum.Memory
 
 	requests logs.Slot[requests]
 	relayed  []*logs.Log // the producers whose Confirms the node has lately passed on
@@ -30,8 +32,8 @@ type Receipts struct {
 func NewReceipts(node *local.Node) *Receipts { return &Receipts{node: node} }
 
 // Connect names the other parts. Call it once, before anything else.
-func (rc *Receipts) Connect(logs *logs.Set, wants *intake.Wants, bases logs.Bases) {
-	rc.logs, rc.wants, rc.bases = logs, wants, bases
+func (rc *Receipts) Connect(logs *logs.Set, wants *intake.Wants, bases logs.Bases, memory *quorum.Memory) {
+	rc.logs, rc.wants, rc.bases, rc.memory = logs, wants, bases, memory
 }
 
 // requests is those about one producer, oldest first.

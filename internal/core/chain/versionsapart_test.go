@@ -1,13 +1,17 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/chain/publish"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 func TestEveryReplacementThatIsConfirmedOnAnySideOfACutIsHandedOver(t *testing.T) {
@@ -45,6 +49,68 @@ func TestEveryReplacementThatIsConfirmedOnAnySideOfACutIsHandedOver(t *testing.T
 			t.Errorf("the status names %v", capped)
 		}
 	}
+}
+
+// replaceAtSites has one key sign all the replacements that it can at some sites that are cut off from each other.
+// Each is a node behind a sentry, and so takes its side for the network. It checks that all reach every stream.
+func replaceAtSites(t *testing.T, sites int) *world {
+	w := idleWorld(t, 2*sites, 1)
+	w.network.Confirmations, w.seed = 1, w.nodes[sites]
+	a := w.nodes[0]
+	for i, n := range w.nodes[:sites] {
+		n.signers, n.sentry, n.nat = []signer.Signer{signer.Of(a.private)}, w.nodes[sites+i], true
+	}
+	cut := false
+	w.parted = func(a, b int) bool { return a%sites != b%sites && (cut || min(a, b) < sites) }
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.spread(a.publish(100))
+	w.run(time.Second)
+	cut = true
+	var confirmed []ident.Hash
+	for range publish.MaxSigned - 1 {
+		calls := make([]chain.Progress, sites)
+		for i, n := range w.nodes[:sites] {
+			r := chain.Request{Producer: a.key, Seq: 1, Body: w.body(100), Replace: true}
+			n.turn(func() { n.Publish(r, func(p chain.Progress) { calls[i] = p }) })
+		}
+		for i := range calls {
+			confirmed = append(confirmed, w.confirm(&calls[i]).Hash)
+		}
+	}
+	cut = false
+	w.until(time.Minute, "every node has every version", func() bool {
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return len(n.Store.Versions(a.key, 1)) <= len(confirmed) })
+	})
+	w.wantOnEveryStream(confirmed...)
+	return w
+}
+
+func TestEveryReplacementThatIsConfirmedBehindASentryIsHandedOver(t *testing.T) {
+	t.Parallel()
+	replaceAtSites(t, 4)
+	replaceAtSites(t, 15)
+}
+
+func TestEveryReplacementOfAKeyAtSixteenSitesIsHandedOver(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "every node has every version")
+	replaceAtSites(t, 16)
+}
+
+func TestAnEarlierReleaseIsToldThatMoreVersionsThanItTakesAreAFullSet(t *testing.T) {
+	t.Parallel()
+	w := replaceAtSites(t, 4)
+	n, old, told := w.nodes[4], w.nodes[5], false
+	n.peers[old.index].Abilities.Features = 0
+	n.alter = func(m wire.Message) wire.Message {
+		heads, ok := m.(*wire.Heads)
+		told = told || ok && len(heads.Heads) > 0 && heads.Heads[0].Tip == uint32(logs.Mix(1))
+		return m
+	}
+	w.until(time.Minute, "a head has the fingerprint of a full set", func() bool { return told })
 }
 
 func TestTheStatusNamesANumberWhoseVersionsAreLeftOutUntilItExpires(t *testing.T) {

@@ -15,6 +15,9 @@ import (
 // latestForks is how many of a producer's highest forks count in its head, ends or not.
 const latestForks = 16
 
+// SpreadByAll is how many versions of a number spread through nodes of every release.
+const SpreadByAll = 48
+
 // fork is a number of which two headers or more are held, or a late sibling.
 type fork struct {
 	seq   uint64
@@ -146,7 +149,7 @@ func (ls *Set) NoteVersions(l *Log, seq uint64) {
 			return !slices.ContainsFunc(next, func(n *block.Header) bool { return n.Prev == h.Hash }) || slices.ContainsFunc(versions, twin)
 		}
 		// Nodes may keep different full sets, and must not differ on whether those are ends.
-		end := full(versions) || full(next) || !differ(next) || slices.ContainsFunc(versions, unnamed)
+		end := crowded(versions) || crowded(next) || !differ(next) || slices.ContainsFunc(versions, unnamed)
 		l.forks[i], l.forkSum = fork{at, ls.Fingerprint(l, at), end}, Print{}
 	}
 	noted := func(h *block.Header) bool { return h.Producer == l.Key && h.Seq == seq }
@@ -179,6 +182,9 @@ func differ(versions []*block.Header) bool {
 func full(versions []*block.Header) bool {
 	return len(versions) >= store.MaxVersions && differ(versions)
 }
+
+// crowded reports whether versions are full to a node of an earlier release.
+func crowded(versions []*block.Header) bool { return len(versions) >= SpreadByAll && differ(versions) }
 
 // ForkSums returns what a List says of the forks from a number on.
 func (ls *Set) ForkSums(l *Log, from uint64, salt uint32) wire.ForkSums {

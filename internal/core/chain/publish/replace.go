@@ -5,12 +5,11 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/proto/block"
-	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // MaxSigned is how many versions of a number end its replacements. Nodes take more, since the key may be signing on other
 // nodes that this one is cut off from.
-const MaxSigned = store.MaxVersions / 3
+const MaxSigned = logs.SpreadByAll / 3
 
 // errVersions refuses a replacement that could keep a confirmed version from some node.
 var errVersions = fmt.Errorf("%w, in as many versions as a node signs (%d)", ErrOtherBytes, MaxSigned)
@@ -19,10 +18,10 @@ var errVersions = fmt.Errorf("%w, in as many versions as a node signs (%d)", Err
 var errFewPeers = fmt.Errorf("%w: too few of its peers answer for it to sign yet another version of that number", ErrNotReady)
 
 // mayAddVersion reports whether enough peers have been heard since a draft came. Each side of a partition has its share of the
-// further versions that nodes take, so all sides together stay within those. A first replacement needs nobody.
+// further versions that every release takes, so all sides together stay within those. A first replacement needs nobody.
 func (ks *Keys) mayAddVersion(l *logs.Log, d *draft, seq uint64) bool {
 	held := len(ks.node.Store.Versions(l.Key, seq))
-	return held <= 1 || float64(held) <= (store.MaxVersions-1)*ks.memory.HeardShare(d.called)
+	return held <= 1 || float64(held) <= (logs.SpreadByAll-1)*ks.memory.HeardShare(d.called)
 }
 
 // repeats reports whether a draft stands for a known header that has its number, bytes and label. If that block has been

@@ -12,7 +12,7 @@ The ledger in `storage/answers` took 315 bytes for each block: an entry with the
 
 ## Fix
 
-An entry is kept in 32 bytes. It points to the store's header, and has 15 bytes of the ID's SHA-256. Ordered trees of pointers replace the map, so no key is stored twice. The same run then gave 503 bytes.
+An entry is kept in 32 bytes. It points to the store's header, and has 15 bytes of the ID's SHA-256. Ordered trees of pointers replace the map, so no key is stored twice. The same run then gave 503 bytes, and 455 once the store's own entry was packed into 96.
 
 ## Test
 

@@ -121,7 +121,7 @@ func (l *Log) Rotate(clock time.Duration) error {
 
 // Append writes a block to the last segment, and completes its record. Pass its error to Commit.
 func (l *Log) Append(r *Record, body []byte) error {
-	r.Segment, r.Offset, r.synced, r.secret = l.last(), l.end(), l.last().Size, l.secret
+	r.Segment, r.Offset, r.synced, r.secret = l.last(), l.end(), uint32(l.last().Size), l.secret
 	r.Age, r.Downtime = min(max(r.Age, 0), MaxAge), min(max(r.Downtime, 0), maxDowntime).Truncate(time.Millisecond)
 	if r.Header.Version == block.V1 {
 		r.Downtime = 0

@@ -35,10 +35,10 @@ func (v *recovery) recover(listed []*Record, tableSize int) ([]*Record, error) {
 		inTable := tableSize > 0
 		tableSize -= r.Size()
 		// Only the last records can be torn or unsynced: a later one shows that their sync returned.
-		if r.Offset >= found[len(found)-1].synced {
+		if r.Offset >= int64(found[len(found)-1].synced) {
 			body, err := v.readBody(r)
 			// A block that was made here has not left yet. Behind a hole in its run it would use a number above a lost one.
-			behindHole := r.Age == 0 && !inTable && r.Offset > max(r.synced, endOf(listed))
+			behindHole := r.Age == 0 && !inTable && r.Offset > max(int64(r.synced), endOf(listed))
 			switch {
 			case body == nil && inTable:
 				v.damaged = append(v.damaged, r)

@@ -25,6 +25,30 @@ type run struct {
 	// Window is the run's, and Reach is Store.Reach at Open. Earlier releases left both out.
 	Window time.Duration `json:"window_ns,omitempty"`
 	Reach  time.Duration `json:"reach_ns,omitempty"`
+	// Step is how far the wall clock was set forward during the run.
+	Step time.Duration `json:"step_ns,omitempty"`
+}
+
+// stopBefore returns the time between a run and a later one, which is negative if the wall clock went back. Nothing shows
+// whether that was right before a step or after it, so the shorter stop counts.
+func (r run) stopBefore(next run) time.Duration {
+	return min(next.Wall.Add(min(0, next.Step)).Sub(r.Wall.Add(max(0, r.Step))), blocklog.MaxAge) - (next.Clock - r.Clock)
+}
+
+// noteStep writes down that the wall clock has been set, if it has. The caller holds writing.
+func (s *Store) noteStep() {
+	if s.opts.Stepped == nil {
+		return
+	}
+	last, step := len(s.index.runs)-1, s.opts.Stepped()
+	if (step - s.index.runs[last].Step).Abs() <= clockSlack {
+		return
+	}
+	s.mu.Lock()
+	s.index.runs = slices.Clone(s.index.runs)
+	s.index.runs[last].Step, s.index.runUnwritten = step, true
+	s.mu.Unlock()
+	_ = s.writeHeads(s.heads()) // the next change of the heads tries again
 }
 
 // Reach returns the age up to which this store has not let blocks go. That is the window, unless the window has lately
@@ -60,12 +84,12 @@ func (x *index) beginRun(wall time.Time) {
 	reach := x.window
 	if len(x.runs) > 0 {
 		last := x.runs[len(x.runs)-1]
-		x.lastStop = max(0, min(wall.Sub(last.Wall), blocklog.MaxAge)-(x.clock-last.Clock))
+		x.lastStop = max(0, last.stopBefore(run{Clock: x.clock, Wall: wall}))
 		if last.Window > 0 {
 			reach = min(reach, min(last.Window, last.Reach+x.clock-last.Clock)+x.lastStop)
 		}
 	}
-	x.runs = env.AppendLatest(kept, maxRuns, run{x.clock, wall.UTC(), x.window, reach})
+	x.runs = env.AppendLatest(kept, maxRuns, run{Clock: x.clock, Wall: wall.UTC(), Window: x.window, Reach: reach})
 	x.runUnwritten = true
 }
 
@@ -75,8 +99,7 @@ func (s *Store) LastStop() time.Duration { return s.index.lastStop }
 // downtime returns how long the store was closed before a reading of its clock.
 func (x *index) downtime(clock time.Duration) (total time.Duration) {
 	for i := 1; i < len(x.runs) && x.runs[i].Clock < clock; i++ {
-		before, r := x.runs[i-1], x.runs[i]
-		total += max(0, min(r.Wall.Sub(before.Wall), blocklog.MaxAge)-(r.Clock-before.Clock))
+		total += max(0, x.runs[i-1].stopBefore(x.runs[i]))
 	}
 	return total
 }
@@ -102,12 +125,22 @@ func (s *Store) KnowsDowntime(h *block.Header) bool {
 		return false
 	}
 	for i := len(s.index.runs) - 1; i > 0 && s.index.runs[i].Clock >= e.Saved; i-- {
-		before, r := s.index.runs[i-1], s.index.runs[i]
-		if r.Wall.Sub(before.Wall) < r.Clock-before.Clock-clockSlack {
+		if s.index.runs[i-1].stopBefore(s.index.runs[i]) < -clockSlack {
 			return false
 		}
 	}
 	return true
+}
+
+// boundDowntime keeps a new block from being older than its parent, since its holders' wall clocks may have been wrong.
+func (s *Store) boundDowntime(e *entry) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, parent := range s.index.of(e.Header.Producer).versions(e.Header.Seq - 1) {
+		if early := s.index.published(parent) - s.index.published(e); early > 0 && e.Header.Follows(parent.Header) {
+			e.Downtime = max(0, e.Downtime-early)
+		}
+	}
 }
 
 // published returns when a block was, on a clock that goes on while the store is closed.

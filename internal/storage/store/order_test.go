@@ -38,3 +38,33 @@ func TestDowntimeAndOrderOutlastManyRestarts(t *testing.T) {
 		t.Error("the block that was caught up comes before an earlier one")
 	}
 }
+
+func TestAStepOfTheWallClockIsNoDowntime(t *testing.T) {
+	for _, wrong := range []time.Duration{-3 * time.Hour, 3 * time.Hour} {
+		disk, chain, step := memfs.New(), st.Chain(st.Alice, 2), time.Duration(0)
+		open := func(disk *memfs.FS, wall time.Duration) *store.Store {
+			step = 0
+			s, err := store.Open(disk, store.Options{Suite: suite.Real(), Wall: time.Unix(1e9, 0).Add(wall), Stepped: func() time.Duration { return step }})
+			st.Must(t, err)
+			return s
+		}
+		s := open(disk, 0)
+		st.Save(t, s, time.Second, chain[0])
+		st.Must(t, s.Close())
+		s = open(disk, time.Minute+wrong)
+		step = -wrong
+		st.Save(t, s, time.Second, chain[1])
+		s = open(disk.Clone(), 2*time.Minute) // after a crash
+		if got := max(s.Downtime(chain[0].Header), s.Downtime(chain[1].Header), s.LastStop()); got > 2*time.Minute {
+			t.Errorf("after a start with a clock that was off by %v, the store counts %v of downtime", wrong, got)
+		}
+	}
+}
+
+func TestAPeersDowntimeMakesNoBlockOlderThanItsParent(t *testing.T) {
+	s, chain := st.Open(t, memfs.New()), st.Chain(st.Alice, 2)
+	st.Save(t, s, 0, chain[0])
+	chain[1].Age, chain[1].Downtime = time.Second, 3*time.Hour
+	st.Save(t, s, time.Minute, chain[1])
+	wantEqual(t, "the downtime", s.Downtime(chain[1].Header), 59*time.Second)
+}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 	"github.com/larkcast/larkcast/internal/storage/stream"
@@ -54,4 +56,33 @@ func TestAnExpiredBlockInsideAReadersSideBranchDoesNotComeAgain(t *testing.T) {
 	}
 	r.drain(f)
 	r.want(side, 0)
+}
+
+func TestAnOldReaderThatHasHadItsRepeatsGetsNoArchiveLater(t *testing.T) {
+	knownbug.Expect(t, "blocks came again")
+	items := signed(40)
+	r, s := readerOf(t, items[:35]), storeWith(t, items[30:]...)
+	st.Must(t, s.BeginAfter(st.After(items[29])))
+	r.drain(stream.Follow(s, stream.Cursor{position.Old(st.After(items[34]))}))
+	r.repeats = 0
+	r.resume(storeWith(t, items...)).want(items, 0)
+}
+
+// The sibling's number had expired already, so no header proves the fork, and the node can keep no record of it.
+func TestAReaderIsToldOfAnUncontestedSiblingThatExpiredWhileItWasAway(t *testing.T) {
+	knownbug.Expect(t, "the stream says")
+	items := signed(100)
+	s := storeWith(t, items...)
+	st.Must(t, s.Prune(st.Retention))
+	st.Save(t, s, st.Retention, signed(51, otherBytes(51, 51))[50])
+	st.Must(t, s.Prune(2*st.Retention))
+	expect(t, stream.Follow(s, reached(t, items)), "conflict(a51)?")
+}
+
+func TestAPositionWhoseHashWasChangedIsRefused(t *testing.T) {
+	knownbug.Expect(t, "is taken")
+	at := reached(t, signed(5))[0]
+	if _, err := position.Parse(store.Position{Producer: at.Producer, Seq: at.Seq, Hash: ident.Hash{1}}, at.Lineage()); err == nil {
+		t.Error("the lineage is taken with another hash")
+	}
 }

@@ -23,7 +23,7 @@ A node's lists bound what a key can add. They do not bound catching up on what t
 So what was confirmed reaches every node with the same room that knows the key, in any order of blocks and lists. That needs a holder within reach in the 90 minutes after the change, and all blocks together to fit in seven eighths of the room.
 
 `TestWhatIsConfirmedReachesEveryNodeThroughRandomChangesOfProducers` checks this on nine nodes with room for 100 blocks. It adds, removes and retires keys, tells nodes late or skips lists, parts and kills them, and ends with a joiner and a thief.
-The old rules fail 63 of 100 schedules, 34 by a stranded block. The new ones pass 1,000. No block expires before the thief comes. `TestTheDivisionHoldsThroughRandomChangesOfMembers` checks the bounds in one store, with peers that say anything.
+The old rules fail 63 of 100 schedules, 34 by a stranded block. The new ones pass 1,000. No block expires before the thief comes, so `TestAReturnerCatchesUpAcrossAChangeOfKeysUnderSteadyLoad` has that. `TestTheDivisionHoldsThroughRandomChangesOfMembers` checks the bounds in one store, with peers that say anything.
 
 Gone are the part that each save earned and its sync, the number `made` and the poll that settled it, and the timer that forgot keys.
 
@@ -48,12 +48,15 @@ The joiner's own file is the same in both. To take the blocks would let anybody 
 Only the operator can tell the worlds apart, by `[[retired]]` or `former`. Expected failure: `TestAJoinerThatNeverListedADeletedKeyTakesItsBlocks`.
 
 **Holders that return after the 90 minutes.** Either a minority confirmed the block and was stopped, or a thief signed it today and his nodes say that they were stopped. Any longer time has the same case at its end,
-and no limit lets the key publish for ever. A node that was itself stopped across the removal counts from its stop, [for the same reason](bugs/deleted-key-publishes-hours-later.md).
+and no limit lets the key publish for ever.
 The status names the block, and retiring the key there spreads it. Expected failure: `TestABlockWhoseHoldersAreStoppedForLongAfterItsKeysRemovalSpreads`.
 
 **An expired block from one holder.** It is an archive's or a thief's. The node keeps the key's last header, but a header names only the body before it, not the header. So the thief can sign the
 true body of the last block but one with any parent, and forge all below. Keeping every hash would not help a node that never had the blocks. To refuse the only holder would lose an archive's blocks.
 Expected failure: `TestAStreamGetsNoForgedVersionOfARemovedKeysExpiredBlock`.
+
+One case is open without a proof. A node that was stopped across the removal [counts from its stop](bugs/deleted-key-publishes-hours-later.md). So if most nodes were stopped for over an hour,
+none of them takes a block that only a minority has. Peers could say that they were stopped too. That has not been built.
 
 The proofs for [the fourth key](disk-shares.md#options) and [the eighth for late blocks](disk-shares.md#demands-that-cannot-both-be-met) stand.
 

@@ -30,6 +30,9 @@ The attempt's tests never opened a folder that the earlier release had written l
 
 Room that is allocated inside the journal runs out, and replacing the journal then needs a second file. A file system that copies on write has no way to hold room at all.
 
+Two more ways were weighed, and not built. Writing the journal over the reserve and renaming that frees nothing, but lasts only until the padding is used up, after about a thousand acknowledgements.
+Two padded files in turn would last, but overwrite a file that a running backup may be reading. A torn snapshot there is worse than a 507.
+
 ## Cost
 
 Acknowledgements and changes of consumers get 507 until there is room. Nothing is lost.

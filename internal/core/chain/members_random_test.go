@@ -235,3 +235,26 @@ func TestWhatIsConfirmedReachesEveryNodeThroughRandomChangesOfProducers(t *testi
 		})
 	}
 }
+
+// The returner's store is nearly full of blocks that have expired elsewhere.
+func TestAReturnerCatchesUpAcrossAChangeOfKeysUnderSteadyLoad(t *testing.T) {
+	t.Parallel()
+	for _, stays := range []int{0, 1} {
+		w := tightWorld(t, 5, 1)
+		away := w.nodes[4]
+		load := func(n *node, d time.Duration) (confirmed []*block.Header) {
+			for end := w.clock.Now() + d; w.clock.Now() < end; w.run(8 * time.Second) {
+				confirmed = append(confirmed, n.publish(tightBlock))
+			}
+			return confirmed
+		}
+		load(w.nodes[0], 2*window)
+		away.kill()
+		missed := load(w.nodes[0], window/2)
+		w.setNetwork(w.nodes[:4], replacing(w.nodes[1-stays:2]...))
+		w.run(10 * time.Second)
+		missed = append(missed, load(w.nodes[1], window/4)...)
+		away.restart(nil)
+		w.until(time.Minute, "it has caught up", func() bool { return away.Ready() && away.holds(missed...) })
+	}
+}

@@ -42,6 +42,9 @@ func (r *retention) outdated(h *history) (through uint64) {
 	}
 	total := r.index.downtime(env.Never)
 	for _, e := range h.entries[:h.search(start)] {
+		if r.staysAlone(e) {
+			continue
+		}
 		held := r.index.clock - e.Saved + total - r.index.downtime(e.Saved)
 		age := held + e.Age + e.Downtime
 		if held < min(r.window, shortHold) || age < r.window || e.Header.Seq >= peers.First && age < r.window+r.grace {
@@ -64,8 +67,8 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 		r.index.resolveLoose(h)
 		outdated, released := r.outdated(h), r.released(h, keep)
 		expired := max(r.expired(h), outdated)
-		r.dropThrough(h, min(outdated, released), none)
-		r.dropThrough(h, min(expired, released), r.young)
+		r.dropThrough(h, min(outdated, released), r.staysAlone)
+		r.dropThrough(h, min(expired, released), func(e *entry) bool { return r.young(e) || r.staysAlone(e) })
 		r.index.ageWanted(h)
 		r.space.leaseForConsumers(h)
 		r.dropFetched(h, released)
@@ -129,18 +132,22 @@ func (r *retention) expired(h *history) uint64 {
 	}
 	var through, overdue uint64
 	longHeld := h.savedBy(r.index.clock - retention)
-	for i, e := range h.entries {
+	var before *entry
+	for _, e := range h.entries {
+		if r.staysAlone(e) {
+			continue
+		}
 		seq, held := e.Header.Seq, r.index.clock-e.Saved
 		// Time spent here carries the base over a hole. An age that a peer told counts only for
 		// the block itself, so it never does.
-		next := (i == 0 || h.entries[i-1].Header.Seq == through) && seq <= max(through, h.beforeBase.Seq)+1
+		next := (before == nil || before.Header.Seq == through) && seq <= max(through, h.beforeBase.Seq)+1
 		if held >= retention || next && held >= minHold && e.AgeAt(r.index.clock) >= retention {
 			through = seq
 		}
 		if held >= 2*retention {
 			overdue = seq
 		}
-		if through != seq && seq > longHeld {
+		if before = e; through != seq && seq > longHeld {
 			break
 		}
 	}
@@ -150,7 +157,7 @@ func (r *retention) expired(h *history) uint64 {
 		minHold = min(minHold, shortHold)
 	}
 	for _, e := range h.entries[:h.search(h.beforeBase.Seq+1)] {
-		if e.Header.Seq <= through && r.index.clock-e.Saved < minHold {
+		if e.Header.Seq <= through && r.index.clock-e.Saved < minHold && !r.staysAlone(e) {
 			through = max(e.Header.Seq-1, overdue)
 			break
 		}
@@ -185,7 +192,10 @@ func (r *retention) released(h *history, keep []Position) uint64 {
 // young reports whether a block is within retention. It then stays even if the base passes it.
 func (r *retention) young(e *entry) bool { return e.AgeAt(r.index.clock) < r.window+r.grace }
 
-func none(*entry) bool { return false }
+// staysAlone reports whether a block that was fetched by itself is still kept for its streams. Those above it need not stay with it.
+func (r *retention) staysAlone(e *entry) bool {
+	return e.alone && r.index.clock-e.Saved < min(r.window, shortHold) && r.space.short()
+}
 
 // dropThrough drops a producer's blocks up to a number, apart from those that stay, and moves its base up to them.
 func (r *retention) dropThrough(h *history, seq uint64, stays func(*entry) bool) {

@@ -123,6 +123,12 @@ func (x *index) inReach(h *history, l lease, seq uint64, awaited int64) bool {
 	return !l.single && seq-l.seq < readAheadBlocks && awaited+bytesOf(h.entries[h.search(l.seq):h.search(seq)]) < readAheadBytes
 }
 
+// wantedAlone reports whether a number is leased, and only by askers that need no later block.
+func (h *history) wantedAlone(seq uint64) bool {
+	return slices.ContainsFunc(h.leases, func(l lease) bool { return l.seq == seq }) &&
+		!slices.ContainsFunc(h.leases, func(l lease) bool { return !l.single })
+}
+
 // skipped reports whether a number is among those that the node has given up on, and still takes.
 func (x *index) skipped(h *history, seq uint64) bool {
 	return h.skip.First <= seq && seq <= h.skip.Last && x.clock < h.skip.Deadline

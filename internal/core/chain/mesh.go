@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk"
+	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/mesh"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -15,6 +17,7 @@ func (c *Chain) Service() mesh.Service {
 		Families:     []wire.Family{wire.FamilyChain},
 		Handle:       c.handle,
 		Heard:        func(from *peer.Peer, _ time.Duration) { c.readiness.NoteCaller(from) },
+		Renewed:      c.met,
 		Resumed:      c.readiness.NoticeSleep,
 		PeersChanged: c.memory.PeersChanged,
 		Closed:       c.closed,
@@ -53,6 +56,14 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 		c.forks.OnAsk(from, m)
 	case *wire.End:
 		c.forks.OnEnd(from, m)
+	}
+}
+
+// met has a running node ask for a peer's heads after their handshake. That is the first sign of a partition's end.
+// The next poll would come up to a tick later, and most likely go to the node's own side.
+func (c *Chain) met(p *peer.Peer) {
+	if !c.readiness.Starting() && c.heads.Count(func(r *heads.Row) bool { return !r.Chosen }) < local.Panel {
+		c.heads.Ask(p, false)
 	}
 }
 

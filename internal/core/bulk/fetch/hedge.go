@@ -10,11 +10,16 @@ import (
 // hedge has more holders asked for the last shreds of a block: twice as many after each round that did not bring them, within
 // endgame shreds in all. So few cannot be shared out, and each dead holder or lost datagram would cost a timeout of its own.
 func (f *Fetcher) hedge(t *Target, now env.Time) {
-	first := slices.IndexFunc(t.claims, func(c *claim) bool { return c.drafted >= t.missing() })
-	if first < 0 || len(t.requests) > 0 {
+	// At the end of a catch-up the link is idle, so the answer that left a gap counts as the first round.
+	last := t.kind == old && t.lost && f.link.spare && t.urgent()
+	first := slices.IndexFunc(t.claims, func(c *claim) bool { return c.drafted >= t.missing() || last && c.drafted > 0 })
+	if first < 0 || len(t.requests) > 0 && !last {
 		return
 	}
 	asked := t.claims[first]
+	if last {
+		t.copies = max(t.copies, 1)
+	}
 	t.copies = max(1, min(2*t.copies, endgame/asked.drafted))
 	if t.copies == 1 {
 		return
@@ -24,6 +29,6 @@ func (f *Fetcher) hedge(t *Target, now env.Time) {
 		return cmp.Or(cmp.Compare(b.odds, a.odds), cmp.Compare(b.peer.Heard, a.peer.Heard))
 	})
 	for _, b := range others[:min(t.copies-1, len(others))] {
-		b.draft, b.drafted = asked.draft, asked.drafted
+		b.draft, b.drafted, b.hedges = asked.draft, asked.drafted, true
 	}
 }

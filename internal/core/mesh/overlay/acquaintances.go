@@ -97,6 +97,7 @@ func (d *dialer) callAcquaintances() {
 	if now < a.next {
 		return
 	}
+	firstRound := a.pause == 0
 	a.pause = callBackoff.Next(a.pause)
 	a.next = now + a.pause
 	for _, addr := range a.addrs {
@@ -106,6 +107,8 @@ func (d *dialer) callAcquaintances() {
 		d.transport.sessions.Dial(addr, callHellos, func(s *session.Session, err error) {
 			if err == nil {
 				d.onAcquaintanceFound(contactOf(&s.Peer))
+			} else if firstRound {
+				d.keepReferral(addr) // the rounds are soon further apart than a block may wait
 			}
 		})
 	}

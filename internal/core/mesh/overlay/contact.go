@@ -72,7 +72,10 @@ func contactOf(p *peer.Peer) *contact { return p.Session.(*contact) }
 func (c *contact) dialable() bool { return c.Reachable || c.flags.Has(wire.Undecided) }
 
 // diedUntested reports whether a node that was worth calling fell silent before it could say that it still is.
-func (c *contact) diedUntested() bool { return c.expected && c.mayBeUntested() }
+// At a new address, the first dial-back that reaches it makes it worth calling.
+func (c *contact) diedUntested() bool {
+	return (c.expected || c.flags.Has(wire.NewPorts)) && c.mayBeUntested()
+}
 
 // mayBeUntested reports whether the contact was last heard so early in its session that it may not have known its reach.
 func (c *contact) mayBeUntested() bool { return c.Heard-c.opened < testedWithin }

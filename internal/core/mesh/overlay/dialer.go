@@ -181,7 +181,9 @@ func (d *dialer) seekPeers() {
 	if d.transport.behindSentries {
 		return
 	}
-	d.dialLost(lostPerTick)
+	for i := range time.Duration(lostRounds) {
+		d.env.After(i*tickPeriod/lostRounds, func() { d.dialLost(lostPerTick / lostRounds) })
+	}
 	d.dialReferral()
 }
 

@@ -26,7 +26,7 @@ const (
 // The rest are old, and oldest first.
 func (f *Fetcher) order(now env.Time) (urgent, rest []*Target) {
 	var finishing, inTime, late []*Target
-	rate, at := f.rate(), now
+	rate, at, slack := f.rate(), now, liveFor
 	outpaced := min(f.link.published.rate(now, chainMemory), f.link.latestRate) > outpacedBy*rate // a chain that has slowed down does not
 	blocks := inTurns(collecting(f.lanes[live].open))
 	current := furthest(blocks, now)
@@ -40,7 +40,7 @@ func (f *Fetcher) order(now env.Time) (urgent, rest []*Target) {
 		case t.nearlyWhole() || outpaced && (t.arrived > t.lacking() || t == current):
 			finishing = append(finishing, t)
 		case at+took < t.Born+liveFor:
-			inTime = append(inTime, t)
+			inTime, slack = append(inTime, t), min(slack, t.Born+liveFor-at-took)
 		default:
 			late = append(late, t)
 			continue
@@ -50,6 +50,10 @@ func (f *Fetcher) order(now env.Time) (urgent, rest []*Target) {
 		}
 	}
 	slices.SortStableFunc(late, func(a, b *Target) int { return cmp.Compare(a.lacking(), b.lacking()) })
+	// What has come of a block is of no use until it is whole, so it makes way only for one that needs the time.
+	if len(late) > 0 && late[0].arrived > late[0].lacking() && uplink.Duration(late[0].lacking(), planned*rate) < slack {
+		finishing, late = append(finishing, late[0]), late[1:]
+	}
 	// Live blocks that are pulled may fill the link for good, and leave an old one a few shreds short.
 	pulling := slices.ContainsFunc(f.lanes[live].open, func(t *Target) bool { return t.asked != nil && t.collecting() })
 	for _, t := range collecting(f.lanes[old].open) {

@@ -196,3 +196,21 @@ func TestAnOldBlockThatIsNearlyWholeIsFinishedAmidLiveOnes(t *testing.T) {
 		t.Error("a live block came first")
 	}
 }
+
+// Each takes the link 4.5 s.
+func TestALateBlockThatIsHalfHereMakesWayOnlyForOneThatNeedsTheTime(t *testing.T) {
+	for age, waits := range map[time.Duration]bool{0: true, 3800 * time.Millisecond: false} {
+		r := newRig(t, 2)
+		n, holder := r.nodes[0], r.nodes[1]
+		n.fetcher.Cap = 3 * wire.Mbit
+		late, young := newSample(0, 1, 1_500_000), newSample(1, 1, 1_500_000)
+		holder.hold(late, 0)
+		holder.hold(young, 0)
+		n.want(late, 7*time.Second, holder)
+		r.run(3 * time.Second)
+		n.want(young, age, holder)
+		if n.await(10*time.Second, 1); (n.fetched[0] == late.Header) != waits {
+			t.Errorf("a block of age %v waited for it: %v", age, !waits)
+		}
+	}
+}

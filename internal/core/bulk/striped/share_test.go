@@ -59,7 +59,7 @@ func TestASuspectMemberIsPushedToUntilItCouldHaveAnswered(t *testing.T) {
 	}
 }
 
-func TestARelayThatSeemedAloneGoesOnAsSoonAsAnotherShows(t *testing.T) {
+func TestARelayThatSeemedAloneGoesOnAsSoonAsEnoughOthersShow(t *testing.T) {
 	const stripes = 5
 	r, b := newRig(50, 0), newSample(0, 15_000, 3)
 	for _, p := range r.Contacts {
@@ -83,6 +83,12 @@ func TestARelayThatSeemedAloneGoesOnAsSoonAsAnotherShows(t *testing.T) {
 		t.Fatal("nothing was held back")
 	}
 	r.hear(r.Contacts[1], b.manifest(stripes, wire.Leaf))
+	if r.run(100 * time.Millisecond); pushed() == all {
+		t.Fatal("three relays would push to 50 members")
+	}
+	for _, relay := range r.Contacts[2:6] {
+		r.hear(relay, b.manifest(stripes, wire.Leaf))
+	}
 	if r.run(200 * time.Millisecond); pushed() != all {
 		t.Errorf("%d of %d leaves were pushed", pushed(), all)
 	}

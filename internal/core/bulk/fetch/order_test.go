@@ -197,7 +197,7 @@ func TestAnOldBlockThatIsNearlyWholeIsFinishedAmidLiveOnes(t *testing.T) {
 	}
 }
 
-// Each takes the link 4.5 s.
+// Each takes the link 4.5 s, of which the first has 2 s left.
 func TestALateBlockThatIsHalfHereMakesWayOnlyForOneThatNeedsTheTime(t *testing.T) {
 	for age, waits := range map[time.Duration]bool{0: true, 3800 * time.Millisecond: false} {
 		r := newRig(t, 2)
@@ -207,7 +207,7 @@ func TestALateBlockThatIsHalfHereMakesWayOnlyForOneThatNeedsTheTime(t *testing.T
 		holder.hold(late, 0)
 		holder.hold(young, 0)
 		n.want(late, 7*time.Second, holder)
-		r.run(3 * time.Second)
+		r.run(2400 * time.Millisecond)
 		n.want(young, age, holder)
 		if n.await(10*time.Second, 1); (n.fetched[0] == late.Header) != waits {
 			t.Errorf("a block of age %v waited for it: %v", age, !waits)

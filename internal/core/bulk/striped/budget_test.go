@@ -220,3 +220,31 @@ func TestAFirstAndAResumedPushTogetherStayWithinTheBound(t *testing.T) {
 		}
 	}
 }
+
+// oneTurn is an uplink that gives each run a turn or none, and then discards it.
+type oneTurn struct {
+	uplink.Sender
+	given bool
+}
+
+func (u oneTurn) Queue(r uplink.Run) bool {
+	if u.given {
+		r.Wanted()
+	}
+	r.Left(false)
+	return true
+}
+
+func TestAStripeOfWhichAPartHasLeftCountsInTheBound(t *testing.T) {
+	for _, begun := range []bool{false, true} {
+		r, b := newRig(4, 0), newSample(0, 200_000, 3)
+		r.hand(b, 0)
+		f := r.flights[b.Ref()]
+		before := f.spent
+		f.Uplink = oneTurn{r.link, begun}
+		f.push(uplink.Run{To: r.Contacts[1], Messages: b.shreds(1), Wanted: func() bool { return true }})
+		if (f.spent > before) != begun {
+			t.Errorf("begun %v, it counts as %d bytes", begun, f.spent-before)
+		}
+	}
+}

@@ -21,7 +21,7 @@ func TestFastRelaysThatAreCutOffJustBeforeABlockKeepItsMean(t *testing.T) {
 			p := must(plan.New(s))
 			p.Slots = p.Slots[len(p.Slots)-1:]
 			fast := p.Select(func(n *plan.Node) bool { return !n.Producer && p.Classes[n.Class].UpMbit >= 250 })
-			side := append(fast[:2+seed%3], p.Slots[0].Producer)
+			side := append([]int{p.Slots[0].Producer}, fast[:2+seed%3]...)
 			p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Partition, At: p.Slots[0].At - 200*time.Millisecond, For: 11 * time.Second, Nodes: side})
 			o := run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}})
 			keeps(t, o, 4)

@@ -19,8 +19,6 @@ var openSchedules = map[string]check.Kind{
 	"50379f": check.Slow,
 	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
 	"2028": check.Slow,
-	// Only a corrupt node has some blocks below the honest peers' tops. Their answers count only once those fetches have failed, after 10 s.
-	"2034": check.Slow,
 	// A downlink is slower than the chain, and the first stripes of a greedy producer's pushes fill it before Done can stop them.
 	"92000053f": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
@@ -35,10 +33,6 @@ var openSchedules = map[string]check.Kind{
 	"59300037f": check.Slow,
 	// A key moves away from a node with a slow disk. The drafts left there wait until that node has saved all that the other signs.
 	"67287": check.Slow,
-	// A partition has just cut off the producer and two relays. They push to the members beyond it before they can tell.
-	"142001459f": check.Flood,
-	// All nodes have just restarted, and a few relays send every copy.
-	"1882": check.Flood,
 }
 
 func TestSchedulesThatAreStillOpen(t *testing.T) {

@@ -241,9 +241,9 @@ func TestAStripeOfWhichAPartHasLeftCountsInTheBound(t *testing.T) {
 		r.hand(b, 0)
 		f := r.flights[b.Ref()]
 		before := f.spent
-		f.Uplink = oneTurn{r.link, begun}
-		f.push(uplink.Run{To: r.Contacts[1], Messages: b.shreds(1), Wanted: func() bool { return true }})
-		if (f.spent > before) != begun {
+		f.Uplink, f.bound = oneTurn{r.link, begun}, before+int(b.Size)
+		queued := f.push(uplink.Run{To: r.Contacts[1], Messages: b.shreds(1), Wanted: func() bool { return true }})
+		if !queued || (f.spent > before) != begun {
 			t.Errorf("begun %v, it counts as %d bytes", begun, f.spent-before)
 		}
 	}

@@ -1,7 +1,6 @@
 package chain_test
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -178,7 +177,7 @@ func (r *deliveryRun) holders(h *block.Header, but *node) (count int) {
 	return count
 }
 
-// wantCopies checks the replicas of a confirmed block and of its retained predecessors, also below one that its node lacks.
+// wantCopies checks the replicas of a confirmed block and of its retained predecessors, also below those that its node lacks.
 // Only a replica that rejects a replaced one may do without it.
 func (r *deliveryRun) wantCopies(of *node, confirmed *block.Header) {
 	held, parents := map[block.Ref]*block.Header{}, map[block.Ref]block.Ref{}
@@ -188,7 +187,13 @@ func (r *deliveryRun) wantCopies(of *node, confirmed *block.Header) {
 	for _, call := range r.accepted {
 		parents[call.Header.Lineage()] = call.Header.Parent
 	}
-	for h := confirmed; h != nil && h.Seq > r.expired; h = cmp.Or(held[h.Parent], held[parents[h.Parent]]) {
+	heldFrom := func(lineage block.Ref) *block.Header {
+		for lineage != 0 && held[lineage] == nil {
+			lineage = parents[lineage]
+		}
+		return held[lineage]
+	}
+	for h := confirmed; h != nil && h.Seq > r.expired; h = heldFrom(h.Parent) {
 		copies, excused := r.holders(h, of), 0
 		if last := of.Store.Replacement(r.key, h.Seq); h != confirmed && h.Label == "bad" && last != nil && !last.SameBlock(h) {
 			for _, n := range r.nodes {

@@ -46,3 +46,5 @@ A reachable node that went down before it had proof needs one answer more at its
 
 A reviewer (a model) found no way. A dial-back from a peer's second address, or an answer from the router, would tell the runs apart, but neither need exist.
 Counting only a node that has `advertise` is safe, and leaves cloud machines without it unready after an outage. The test compares the two runs for one minute only.
+
+`TestAHomeWhoseNATFiltersByAddressDoesNotCountItself` shows what is left, and is expected to fail.

@@ -37,3 +37,5 @@ The same schedule shows the price of waiting. Node 4 always has two of these blo
 
 A reviewer (a model) found no way. A signed time would be new in both runs, and so would a guard's record if its disk was lost too.
 The checker's excuse is wider than the argument: it asks that every body was lost, not every trace. But a header without a body is no head, and the promises already excuse a start that no message told of the block and that had no holder all through its wait. A first answer that names the new copy still binds the node.
+
+`TestAStartWaitsForLostBlocksThatAreBeingPublishedAgain` shows it, and is expected to fail.

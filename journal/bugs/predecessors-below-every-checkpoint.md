@@ -12,12 +12,12 @@ Replicas seek those blocks by hash, one round trip after another.
 
 ## Fix
 
-None. It is open, and no fix was built. [To fetch them in bulk](../pending-predecessors.md) would fetch a whole window where none is needed.
+For each block that the search has had to fetch, a replica takes back eight more in bulk. [To fetch all at once](../pending-predecessors.md) would fetch a whole window where none is needed.
 
 ## Test
 
-`TestManyPredecessorsBelowEveryCheckpointDelayNoConfirmation` is expected to fail.
+`TestManyPredecessorsBelowEveryCheckpointDelayNoConfirmation` failed before. Its 200 predecessors now take under 10 s.
 
 ## Cost
 
-That publish stays pending meanwhile. Nothing is lost.
+A replica at a checkpoint may fetch nine times what its search needed, if others confirm first.

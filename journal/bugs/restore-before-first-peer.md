@@ -12,15 +12,18 @@ A node that has a store, remembers nobody and has no other bootstrap address tak
 
 ## Fix
 
-None. Until a peer calls, the node cannot tell this from the restart of a network of one, which the promises let get ready with nobody. Waiting 5 s for callers was [the first form of an earlier fix](empty-bootstrap-ready-early.md), and failed the acceptance case `torn-tails`. That case restores such a copy, so telling a copy from the original does not help either.
+A node that finds itself in the bootstrap list now listens for 3 s before it takes itself for alone. Its running peers call within that time. On real processes, restores after 0, 7 and 40 s went on with the next number each time, where the first had repeated one.
+The cost is 3 s on each restart of a network of one that lists itself. `TestANetworkOfOneWaitsLongestForCallersOnAnEmptyDisk` used to demand under a second.
+
+It does not help if the peers are down or cut off too, or if the node's own list does not name it. Until a peer calls, the node cannot tell this from the restart of a network of one, which the promises let get ready with nobody. Waiting 5 s for callers was [the first form of an earlier fix](empty-bootstrap-ready-early.md), and failed the acceptance case `torn-tails`. That case restores such a copy, so telling a copy from the original does not help either.
 
 ## Test
 
-`TestANodeThatIsRestoredFromBeforeItsFirstPeerWaitsForCallers` is expected to fail.
+`TestANodeThatIsRestoredFromBeforeItsFirstPeerWaitsForCallers` failed before.
 
-## How it ended
+## What is left
 
-The node still cannot tell, and signs. While its peers retain the number, [both blocks are delivered](../every-version.md). After that they would have to take blocks of any old number, with which one key could keep its history alive for ever, so the block stays where it is, and the status has the note `block_stranded`. `TestANumberThatARestoredNodeSignsBeforeItsPeerCalls` shows both. With the default `confirmations` such a node waits for a peer.
+A node that nobody calls still cannot tell, and signs. While its peers retain the number, [both blocks are delivered](../every-version.md). After that they would have to take blocks of any old number, with which one key could keep its history alive for ever, so the block stays where it is, and the status has the note `block_stranded`. `TestANumberThatARestoredNodeSignsBeforeItsPeerCalls` shows both. With the default `confirmations` such a node waits for a peer.
 
 ## Attempts to break that
 

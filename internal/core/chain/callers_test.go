@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -56,7 +55,7 @@ func TestLateFirstAnswersDoNotProlongAStart(t *testing.T) {
 	}
 }
 
-func TestANetworkOfOneWaitsForCallersOnlyOnAnEmptyDisk(t *testing.T) {
+func TestANetworkOfOneWaitsLongestForCallersOnAnEmptyDisk(t *testing.T) {
 	t.Parallel()
 	w := idleWorld(t, 1, 1)
 	w.seedListed = true
@@ -64,7 +63,7 @@ func TestANetworkOfOneWaitsForCallersOnlyOnAnEmptyDisk(t *testing.T) {
 	if took := n.timeToReady(nil); took < 5*time.Second {
 		t.Errorf("its first start took %v", took)
 	}
-	if took := n.timeToReady(nil); took > time.Second {
+	if took := n.timeToReady(nil); took < 3*time.Second || took > 3500*time.Millisecond {
 		t.Errorf("its restart took %v", took)
 	}
 }
@@ -152,9 +151,9 @@ func TestTheOnlyBootstrapNodeNeedsThePeerThatItRemembersWithNoConfirmationsToo(t
 	}
 }
 
-// Its folder is that of a network of one, which has nobody to wait for.
+// Its folder is that of a network of one.
 func TestANodeThatIsRestoredFromBeforeItsFirstPeerWaitsForCallers(t *testing.T) {
-	knownbug.Expect(t, "ready without")
+	t.Parallel()
 	w := idleWorld(t, 2, 1)
 	w.network.Confirmations = 0
 	w.seedListed, w.forgetful = true, true

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -46,7 +45,6 @@ func TestTheOperatorCannotMakeANodeReadyThatIsKnownToBeBehind(t *testing.T) {
 
 func TestManyPredecessorsBelowEveryCheckpointDelayNoConfirmation(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "not within 10s: the block is confirmed")
 	w := newWorld(t, 5, 1)
 	own := w.unpublishedChain(200)
 	for _, n := range w.nodes[:4] {

@@ -25,24 +25,29 @@ var ErrBehind = errors.New("it does not keep up")
 
 // Batches sizes the calls to one judge, so that they end within Timeout. Its user's mutex guards it.
 type Batches struct {
-	limit int // 0 until a call has timed out
+	limit    float64 // 0 until a call has ended
+	parallel int
 }
 
 // Size returns how many of the items that wait go into the next call.
 func (b *Batches) Size(waiting, parallel int) int {
-	return min(waiting, b.largest(), max(minBatch, waiting/parallel))
+	b.parallel = parallel
+	return min(waiting, int(b.largest()), max(minBatch, waiting/parallel))
 }
 
-func (b *Batches) largest() int { return cmp.Or(b.limit, MaxBatch) }
+func (b *Batches) largest() float64 { return cmp.Or(b.limit, firstBatch) }
 
 // Note takes the outcome of a Call. A timeout halves the batch. An answer lets it grow towards what takes three quarters
-// of the time, and at least by one, since a judge may take as long for one item as for many.
+// of the time, and at least by one, since a judge may take as long for one item as for many. Each of the parallel calls
+// has its share in that, since the first to end may have had the judge to itself.
 func (b *Batches) Note(size int, took time.Duration, err error) {
 	if errors.Is(err, errSilent) {
-		b.limit = min(b.largest(), max(1, size/2))
+		b.limit = min(b.largest(), float64(max(1, size/2)))
 	} else if err == nil {
 		fits := int(min(time.Duration(size)*(Timeout*3/4)/max(took, 1), MaxBatch))
-		b.limit = min(max(b.largest(), size+1, min(fits, 2*size)), MaxBatch)
+		aim := float64(max(size+1, min(fits, 2*size)))
+		grown := min(aim, b.largest()+(aim-float64(size))/float64(max(1, b.parallel)))
+		b.limit = min(max(b.largest(), grown), MaxBatch)
 	}
 }
 

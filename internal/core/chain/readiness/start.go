@@ -25,6 +25,8 @@ const (
 	briefPause = 15 * time.Second
 	// Nor is one that is still coming spareAfter after the quorum formed, whose peers did not have it.
 	spareAfter = time.Minute
+	// A running node of a small network calls a silent bootstrap address within firstCall. Longer delays each start of a network of one.
+	firstCall = 3 * time.Second
 	// manyClaims is the number of open claims from which a start asks only a panel, until it has caught up with that.
 	manyClaims = 4096
 )
@@ -235,7 +237,9 @@ func (tr *Tracker) awaitsCallers() bool {
 	case tr.memory.RemembersOthers() || tr.node.Table.BehindSentries():
 		return false
 	case len(tr.memory.Bootstrap()) == 0 || tr.start.keptStore && tr.memory.NoOtherBootstrap():
-		return len(tr.heads.Rows()) > 0 // with no caller at all it may be a network of one
+		// With no caller at all it may be a network of one. But a store can be from before the first peer.
+		listens := len(tr.memory.Bootstrap()) > 0 && tr.node.Now()-tr.start.since < firstCall
+		return listens || len(tr.heads.Rows()) > 0
 	}
 	return tr.memory.IsBootstrapNode() || tr.memory.ReadySubnets(tr.counts) < tr.memory.ReadyNeeded()
 }

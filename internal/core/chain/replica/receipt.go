@@ -209,6 +209,10 @@ func (rc *Receipts) seekUnnamed(l *logs.Log, h *block.Header, m *wire.Confirm) (
 	if from < l.Base {
 		if root := rc.logs.Root(h); !rc.logs.PastWindow(root) {
 			orphans = append(orphans, root)
+			// The search takes a round trip for each. The further it has had to go, the more are fetched ahead of it.
+			if root.Seq < l.Base && from < root.Seq {
+				rc.bases.ReclaimFrom(l, root.Seq-min(root.Seq-from, aheadOfSearch*(l.Base-root.Seq)))
+			}
 		}
 	}
 	for _, child := range orphans {
@@ -222,6 +226,10 @@ func (rc *Receipts) seekUnnamed(l *logs.Log, h *block.Header, m *wire.Confirm) (
 	}
 	return lost, seeking
 }
+
+// aheadOfSearch is how many skipped blocks are fetched for each that a request has needed so far. More confirm
+// sooner, and fetch more in vain if other replicas confirm first.
+const aheadOfSearch = 8
 
 // neededFrom returns the lowest number that a request needs here, going by the run of held blocks around seq.
 func (rc *Receipts) neededFrom(l *logs.Log, seq uint64, m *wire.Confirm) uint64 {

@@ -33,7 +33,7 @@ After most of a network dies at once, a node that restarts needs `force-ready` f
 
 - Needing most remembered nodes before signing was not built: a producer that returns after a day's churn would need its operator.
 - A standby that keeps running in the minority can still take over its key, and readers then get both blocks. A refusal was built, and undone: it failed `TestEveryReplacementThatIsConfirmedOnAnySideOfACutIsHandedOver`, by which each side of a cut goes on signing.
-- An even split has no minority. A minority that is large enough to fill its tables again stops being outnumbered. Peers of earlier releases never say that they are.
-- A start can end in the first seconds of a partition, before its peers have tried their contacts.
+- Peers of earlier releases never say that they are outnumbered.
+- Even splits, large minorities and a partition's first seconds [were mended later](ready-on-one-side-of-a-partition.md).
 - A node that remembers nobody is still ready once most bootstrap nodes answer, on whichever side.
 - It does not end [the reuse of a number after a lost disk](lost-disk-reuses-number.md), where the node starts on the large side. `TestALostDiskInAPartitionSignsNoNumberAgain` is expected to fail.

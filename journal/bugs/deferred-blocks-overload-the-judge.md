@@ -25,5 +25,5 @@ None. Such a key still keeps the judge busy: that start now takes 5 s.
 ## A slower judge
 
 At 50 ms a verdict it still took 22 to 44 s. The first calls carried all 600 blocks, and timed out. The judge went on with them, so the next ones timed out too.
-A judge now first gets calls of one block, which at most double with each round of parallel calls. Beginning at 8 and doubling with each answer passed the script, but still silenced the judge for seconds. The script then took 5 s at 50 ms and at 100 ms.
+A judge now first gets calls of two blocks, which at most double with each round of parallel calls. Beginning at 8 and doubling with each answer passed the script, but still silenced the judge for seconds. The script then took 5 s at 50 ms and at 100 ms.
 `TestABacklogDoesNotBuryASlowJudgeBeforeItsFirstAnswer` failed before. A quick judge takes five rounds of calls to reach full batches, once in a run.

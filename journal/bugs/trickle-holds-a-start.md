@@ -21,3 +21,11 @@ One of several active producers is also spared if blocks that were named in the 
 ## Cost
 
 A node whose only holder of one key's blocks is honest and slow gets ready before it has them, with the note `backlog`. It never does for a key of its own.
+
+## That cost was a wrong answer
+
+It made a node ready without confirmed blocks that were arriving, which `f7e2ce67` did not. No rate tells a hostile holder from a slow one: it can send the very datagrams that an honest one would. So the rule now asks whether the blocks can have been confirmed.
+It counts the peers that claim them or are not ready, and the remembered nodes that have not answered. Only if those are fewer than `confirmations` does the minute apply. A node that remembers nobody always waits.
+`TestAStartWaitsForASlowBacklogThatMayBeConfirmed` failed before, and the test above is unchanged.
+
+A hostile key can again prolong a start, up to 256 MiB, if its accomplices and the silent nodes together are enough for a confirmation. A confirmed backlog is still spared if its other replicas are nodes that this one never knew, or have lost it and become ready.

@@ -22,7 +22,9 @@ Either kind must also have most of the list's entries, as they are before any ar
 
 Dropping the quorum by families would bring the earlier bug back. Asking it for half of the nodes would do so for three of five nodes that are each listed twice.
 
-One name still stands for as many nodes as it has addresses of one family. If its IPv4 and IPv6 addresses are different machines, that is too few, and a node that reaches only one family cannot tell. `TestTwoMachinesBehindOneDualStackNameAreNotBothAQuorum` shows that, and is expected to fail.
+One name still stands for as many nodes as it has addresses of one family. If its IPv4 and IPv6 addresses are different machines, that is too few, and a node that reaches only one family cannot tell.
+So IPv4 now decides. A node that is known only at a name's IPv6 address counts once it is ready, or once all the name's IPv4 addresses have answered. `TestTwoMachinesBehindOneDualStackNameAreNotBothAQuorum` failed before.
+Counting such a name as two nodes would stop every new network that lacks IPv6. As it is, a new one whose names have dead IPv4 addresses needs `force-ready` on most of its bootstrap nodes: it gets the same datagrams as the IPv6 side of that partition.
 
 ## Cost
 

@@ -1,9 +1,32 @@
-# After visitors leave, no restarted node becomes ready
+# After visitors left, no restarted node became ready
 
-**Found by** the tester of an earlier fix, a model, on real processes. **Open:** no fix has been tried.
+**Found by** an independent tester (a model), on real processes.
 
-Six strangers joined five nodes for 15 s, and stopped cleanly. A node that then restarted stayed at `no_quorum`. `f7e2ce67` holds.
+## How it showed
 
-The [rule against a cut-off minority](cut-off-minority-makes-a-node-ready.md) counts every dialable peer, however brief. It stays, since the bug that it ends is a wrong answer, and this one a wait with a remedy.
+Six strangers joined five nodes for 15 s, and stopped. A node that then restarted stayed at `no_quorum`. `f7e2ce67` holds.
 
-`TestVisitorsThatHaveLeftKeepNoRestartUnready` is expected to fail.
+## Cause
+
+The [rule against a cut-off minority](cut-off-minority-makes-a-node-ready.md) missed every dialable peer for an hour, however brief its stay.
+
+## Fix
+
+A visitor is a contact that the node saw arrive, that is no bootstrap node or producer, and that asked for no listed key's place in its start. Visitors that fall silent with no other contact are missed only for as long as they had stayed.
+
+## Test
+
+`TestVisitorsThatHaveLeftKeepNoRestartUnready` and the tester's script failed before. `TestLatecomersThatAreCutOffWithASignerAreNoVisitors` holds what must not change.
+
+## Other options
+
+None of these was built.
+
+- Counting only listed nodes would make a minority with all the bootstrap nodes ready.
+- A goodbye at a clean stop does nothing for visitors that crash or mean harm.
+- Never missing visitors would overlook new sentries, whose validator nobody sees.
+
+## Cost, and what is left
+
+Visitors that outnumber the members still hold a restart up for as long as they stayed, up to an hour. They do so for the hour if they claim a listed key, if they were there when most members started, or while a member that left with them is silent.
+To the others, those runs are the same as a partition that has cut off a standby. And new sentries that are cut off by themselves stop being missed after their stay.

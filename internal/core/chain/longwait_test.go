@@ -58,3 +58,18 @@ func TestManyPredecessorsBelowEveryCheckpointDelayNoConfirmation(t *testing.T) {
 	w.ready(w.nodes...)
 	w.confirm(w.nodes[0].answer(w.body(100), 201))
 }
+
+func TestAStartWaitsForASlowBacklogThatMayBeConfirmed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 9, 10)
+	holder, n := w.nodes[5], w.nodes[6]
+	w.spread(w.nodes[0].publish(100))
+	for _, down := range w.nodes[6:] { // the last two may be replicas
+		down.kill()
+	}
+	headers := w.hoard(holder, n, 9, 60, 200_000)
+	holder.up = 100_000
+	if took := n.timeToReady(nil); !n.holds(headers...) {
+		t.Errorf("it was ready after %v without the blocks", took)
+	}
+}

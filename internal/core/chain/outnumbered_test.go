@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 )
 
@@ -78,7 +77,7 @@ func TestANodeStartsByItselfAfterMostThatItRemembersHaveLeftOneByOne(t *testing.
 }
 
 func TestVisitorsThatHaveLeftKeepNoRestartUnready(t *testing.T) {
-	knownbug.Expect(t, "the restarted node is not ready")
+	t.Parallel()
 	w := idleWorld(t, 11, 1)
 	members, visitors := w.nodes[:5], w.nodes[5:]
 	for _, group := range [][]*node{members, visitors} {
@@ -96,5 +95,35 @@ func TestVisitorsThatHaveLeftKeepNoRestartUnready(t *testing.T) {
 	members[4].restart(nil)
 	if w.run(2 * time.Minute); !members[4].Ready() {
 		t.Errorf("the restarted node is not ready: %s", members[4].Why())
+	}
+}
+
+func TestLatecomersThatAreCutOffWithASignerAreNoVisitors(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 11, 1)
+	early, late := w.nodes[:5], w.nodes[5:]
+	late[0].signers = []signer.Signer{signer.Of(early[0].private)}
+	for _, group := range [][]*node{early, late} {
+		for _, n := range group {
+			n.start()
+		}
+		w.ready(group...)
+		w.run(15 * time.Second)
+	}
+	early[0].kill()
+	w.isolate(0, 1, 2, 3, 4)
+	w.run(time.Minute)
+	early[0].restart(nil)
+	early[0].stays(false, 3*time.Minute)
+}
+
+// shrinkTo stops all but the first so many nodes, and tells those that the others are gone for good.
+func (w *world) shrinkTo(size int) {
+	for _, n := range w.nodes[size:] {
+		n.kill()
+	}
+	w.run(10 * time.Second)
+	for _, n := range w.nodes[:size] {
+		n.turn(n.ForceReady)
 	}
 }

@@ -32,9 +32,7 @@ func TestAQuorumOfReadyPeersIsThreeInDistinctSubnets(t *testing.T) {
 			}
 			w.ready(w.nodes...)
 			w.run(2 * time.Second)
-			for _, n := range w.nodes[1+len(c.ips):] {
-				n.kill()
-			}
+			w.shrinkTo(1 + len(c.ips))
 			w.nodes[0].restart(nil)
 			if ready := w.clock.RunUntil(time.Minute, w.nodes[0].Ready); ready != c.ready {
 				t.Errorf("ready is %v: %+v", ready, w.nodes[0].Status())

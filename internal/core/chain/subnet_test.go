@@ -42,9 +42,7 @@ func amongNeighbours(t *testing.T, left []string, gone string) *world {
 	}
 	w.ready(w.nodes...)
 	w.run(2 * time.Second)
-	for _, n := range w.nodes[1+len(left):] {
-		n.kill()
-	}
+	w.shrinkTo(1 + len(left))
 	return w
 }
 

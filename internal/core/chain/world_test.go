@@ -374,6 +374,7 @@ func (n *node) RollHeldBack() bool        { return false }
 func (n *node) ResetRollCall()            {}
 func (n *node) EndRollCall()              {}
 func (n *node) Recall(*peer.Peer)         {}
+func (n *node) Probe(*peer.Peer)          {}
 func (n *node) CallMissing(*peer.Peer)    {}
 
 // AllPresent takes the node to know of every node that has ever run.

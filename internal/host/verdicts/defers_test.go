@@ -41,7 +41,7 @@ func TestABacklogDoesNotBuryASlowJudgeBeforeItsFirstAnswer(t *testing.T) {
 			mu   sync.Mutex
 			free time.Time
 		)
-		q := New[int](life, Config[int]{Parallel: 16, LongestPause: time.Second, Judge: func(ctx context.Context, items []int) ([]judge.Verdict, error) {
+		q := New(life, Config[int, int]{Parallel: 16, LongestPause: time.Second, Judge: func(ctx context.Context, items []int) ([]judge.Verdict, error) {
 			mu.Lock()
 			free = time.Now().Add(max(0, time.Until(free)) + time.Duration(len(items))*50*time.Millisecond)
 			done := time.After(time.Until(free))

@@ -23,7 +23,7 @@ const (
 	// better and cost more calls. A judge that times out gets less: see Batches.
 	minBatch, MaxBatch = 8, 64
 	// firstBatch is the limit until the judge has answered. More spares a quick judge a few calls, and buries a slower one.
-	firstBatch = 1
+	firstBatch = 2
 	// maxQueued bounds the items that wait for a call, and maxKnown those whose state is remembered.
 	// One signer gets only as much of either as it leaves free.
 	maxQueued, maxKnown = 1 << 14, 1 << 17

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/quorum"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -82,7 +83,7 @@ func (w *world) ableToGetReady() []bool {
 
 func (w *world) canHaveQuorum(node int, gone, able []bool, outnumbered time.Duration) bool {
 	rule := w.quorums.For(node, w.hosts[node].recorder.Remembered(plan.Forever))
-	var ready, members, all int
+	var ready, against, members, all int
 	for other := range w.hosts {
 		if gone[other] || !w.quorums.CanTalk(node, other) {
 			continue
@@ -90,30 +91,30 @@ func (w *world) canHaveQuorum(node int, gone, able []bool, outnumbered time.Dura
 		all++
 		if p := w.hosts[other].process; able[other] && (p == nil || w.planTime(p.started) > outnumbered) {
 			ready++
+		} else if able[other] {
+			against++
 		}
 		if slices.Contains(rule.Members, other) {
 			members++
 		}
-		if rule.Met(ready, members, all) {
-			return true
-		}
 	}
-	return rule.Alone
+	if against >= ready {
+		ready = 0
+	}
+	return rule.Met(ready, members, all)
 }
 
-// mostAreGone reports whether most nodes are, or most of the dialable ones.
+// mostAreGone reports whether most nodes are, or most of the dialable ones. Half will do in an even split.
 func (w *world) mostAreGone(gone []bool) bool {
-	var all, dialable int // those that are gone, less the others
-	for i, spec := range w.plan.Nodes {
-		vote := -1
-		if gone[i] {
-			vote = 1
+	return slices.ContainsFunc([]bool{false, true}, func(withNAT bool) bool {
+		count := map[bool]int{}
+		for i, spec := range w.plan.Nodes {
+			if withNAT || !spec.NAT {
+				count[gone[i]]++
+			}
 		}
-		if all += vote; !spec.NAT {
-			dialable += vote
-		}
-	}
-	return max(all, dialable) > 0
+		return count[true] > count[false] || count[true] == count[false] && count[true] >= quorum.EvenSplit
+	})
 }
 
 // goneForGood returns, by index, whether a node has stopped and does not start again in this run, and when the last did.

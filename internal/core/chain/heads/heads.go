@@ -68,6 +68,9 @@ func (tb *Table) SetCrowded(claims int) { tb.crowdedAt = claims }
 
 // Memory is what this package needs of quorum.Memory, which knows the node's earlier peers.
 type Memory interface {
+	Juror(r *Row) bool
+	MayBeOutnumbered() bool
+	NoteSigner(p *peer.Peer)
 	Outnumbered() bool
 	PeersLost() bool
 	Remembers(p *peer.Peer) bool

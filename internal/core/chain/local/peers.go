@@ -31,6 +31,8 @@ type Overlay interface {
 	IsOwn(netip.AddrPort) bool
 	// EachPeer calls each for every peer that has a session, in the table or not.
 	EachPeer(each func(*peer.Peer))
+	// Probe pings a peer, unless a ping is under way.
+	Probe(*peer.Peer)
 	// CallRoll has every address dialed that the node has or is sent, until EndRollCall. Recall adds a peer
 	// whose session has ended, and CallMissing the nodes that a peer has lost touch with.
 	CallRoll(also []netip.AddrPort)

@@ -37,9 +37,16 @@ type Memory struct {
 	reviser *env.Timer
 	unsaved []store.Peer // what the store is to be given, or nil
 
-	silent      map[ident.Key]env.Time // since when each contact of this run has been, until it answers or is forgotten
-	outnumbered bool                   // as of the last tick
-	waived      bool                   // by the operator, until that ends
+	contacts    map[ident.Key]*contact
+	started     bool // the run's first start has ended
+	outnumbered bool // as of the last tick
+	waived      bool // by the operator, until that ends
+	// unsure says that too few contacts had just been heard, when a peer last doubted it.
+	unsure  bool
+	doubted env.Time
+	jury    []*heads.Row
+	// hadMajority says that most have answered in the present start. The memory grows before that ends.
+	hadMajority bool
 
 	file      []netip.AddrPort // the addresses of the peers file, until the store has taken over
 	lost      bool             // an earlier run had peers, whose addresses are all damaged
@@ -48,7 +55,7 @@ type Memory struct {
 
 // New returns a Memory that is empty until Recall. file is the addresses of the peers file, and lost says that those are damaged.
 func New(node *local.Node, bootstrap []BootstrapName, file []netip.AddrPort, lost bool) *Memory {
-	mem := &Memory{node: node, silent: map[ident.Key]env.Time{}}
+	mem := &Memory{node: node, contacts: map[ident.Key]*contact{}}
 	mem.bootstrap, mem.file, mem.lost = bootstrap, file, lost
 	mem.seen, mem.reviser = map[ident.Key]env.Time{}, mem.node.Env.NewTimer(mem.followPeers)
 	return mem

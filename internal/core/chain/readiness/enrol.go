@@ -42,7 +42,7 @@ func (tr *Tracker) KeepGone(r *heads.Row) {
 }
 
 // pollAgain repeats the exchanges of a start: two panels of those that count, to stay current, and two of
-// those that do not. One that took long is repeated that much less often, to leave room for catching up.
+// those that do not, and the jury. One that took long is repeated that much less often, to leave room for catching up.
 func (tr *Tracker) pollAgain() {
 	now := tr.node.Now()
 	due := slices.DeleteFunc(slices.Clone(tr.heads.Rows()), func(r *heads.Row) bool {
@@ -53,7 +53,7 @@ func (tr *Tracker) pollAgain() {
 	slices.SortStableFunc(due, func(a, b *heads.Row) int { return cmp.Compare(a.Asked, b.Asked) })
 	var asked [2]int
 	for _, r := range due {
-		if kind := local.One(tr.counts(r)); asked[kind] < 2*local.Panel {
+		if kind := local.One(tr.counts(r)); asked[kind] < 2*local.Panel || tr.memory.Juror(r) {
 			asked[kind]++
 			tr.heads.Ask(r.Peer, false)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 	spareBacklog = 256 << 20
 	// After a pause of under briefPause, a node may go on among outnumbered peers, as it would have without the pause.
 	briefPause = 15 * time.Second
-	// Nor is one that is still coming spareAfter after the quorum formed, whose peers did not have it.
+	// Nor is one that is still coming spareAfter after the quorum formed, if it cannot have been confirmed.
 	spareAfter = time.Minute
 	// A running node of a small network calls a silent bootstrap address within firstCall. Longer delays each start of a network of one.
 	firstCall = 3 * time.Second
@@ -48,6 +49,8 @@ type start struct {
 	interrupted bool
 	// resumes says that the node was running until a moment before, so that outnumbered peers can tell it no less than it knew.
 	resumes bool
+	// doubts says that an earlier start has found its peers outnumbered, so that only the jury's word counts.
+	doubts bool
 	// keptStore says that the store is from an earlier start, so the disk was not lost.
 	keptStore bool
 
@@ -168,6 +171,9 @@ func (tr *Tracker) reviewStart() {
 	allKnown := tr.enrol()
 	tr.noteTouch()
 	tr.askEnrolled()
+	if !s.resumes && (s.doubts || s.answeredAt <= now-local.TickEvery) { // most starts have a majority by then
+		tr.memory.SeatJury(complete)
+	}
 	tr.reviewInformed()
 	waitsForPeers, waitsForRoom := tr.reviewNamed()
 	if s.quorumAt == env.Never && s.informed && tr.quorum(tr.counts) {
@@ -211,6 +217,7 @@ func (tr *Tracker) reviewStart() {
 	}
 	if tr.amongOutnumbered() {
 		tr.BeginStart(s.cause) // they have found that out since they made the quorum
+		tr.start.doubts = !tr.node.Table.BehindSentries()
 		return
 	}
 	tr.endStart()
@@ -223,7 +230,7 @@ func (tr *Tracker) quorum(has func(*heads.Row) bool) bool {
 	if tr.start.resumes {
 		return tr.memory.Quorum(has)
 	}
-	return tr.memory.SureQuorum(has)
+	return tr.memory.SureQuorum(has, tr.start.doubts)
 }
 
 // amongOutnumbered reports whether the answers would be a quorum, if some of the peers were not outnumbered.
@@ -368,10 +375,32 @@ func (tr *Tracker) toSpare() (spared sparing) {
 	return spared
 }
 
-// longBacklog reports whether what the node has missed of a producer is too large to wait for, or comes too slowly.
+// longBacklog reports whether what the node has missed of a producer is too large to wait for, or comes too slowly. Nothing
+// tells a hostile holder's trickle from a slow link, so slowness counts only against blocks that nobody was promised.
 func (tr *Tracker) longBacklog(l *logs.Log) bool {
 	s := tr.start
-	return tr.missedBytes(l) > spareBacklog || s.quorumAt <= tr.node.Now()-spareAfter && tr.wants.Owes(l, 0, s.named[l])
+	slow := s.quorumAt <= tr.node.Now()-spareAfter && tr.wants.Owes(l, 0, s.named[l])
+	return tr.missedBytes(l) > spareBacklog || slow && !tr.mayBeConfirmed(l)
+}
+
+// mayBeConfirmed reports whether enough nodes for a confirmation may have had the blocks of a producer that this one lacks.
+// Only a ready peer's answer shows that it has not: any other may have lost its disk.
+func (tr *Tracker) mayBeConfirmed(l *logs.Log) bool {
+	replicas := map[ident.Key]bool{}
+	for _, known := range tr.memory.Others() {
+		replicas[known.Key] = true
+	}
+	if len(replicas) == 0 || replicas[ident.Key{}] {
+		return true // it cannot tell who is missing
+	}
+	for _, r := range tr.heads.Rows() {
+		replicas[r.Peer.Key] = !r.Ready
+	}
+	for _, cl := range tr.heads.Claims(l) {
+		replicas[cl.Row.Peer.Key] = replicas[cl.Row.Peer.Key] || cl.Open
+	}
+	maps.DeleteFunc(replicas, func(key ident.Key, may bool) bool { return !may || key == l.Key })
+	return len(replicas) >= tr.node.Network.Confirmations
 }
 
 // overLimit reports whether a producer's limits keep out what a claim names.

@@ -1,0 +1,35 @@
+# A node became ready in an even split, a large minority, or a partition's first seconds
+
+**Found by** the fixer of [the cut-off minority](cut-off-minority-makes-a-node-ready.md) (a model), by reading.
+
+## How it showed
+
+In 10 of 18 simulated runs, a node that restarted on a side with 5 of 10 nodes, 14 or 15 of 30, or 60 of 150 became ready.
+
+## Causes and fixes
+
+| cause | fix |
+| --- | --- |
+| A peer takes up to 13 s to try all its contacts, and a start waits 5 s. | A start without a majority sets a flag in its Digests to a jury of eight ready peers. They then count only the contacts that they have just heard, and ping the rest. |
+| Each table is a sample, and three lucky ones were a quorum. | No ready peer counts if half of the jury are outnumbered. |
+| A large minority fills its tables again. | Above depth 0, only contacts from before the loss count as left. |
+| A tie was no loss. | It is, from three contacts on. |
+
+## Test
+
+`TestNoNodeBecomesReadyWithoutMostOfTheNetwork`. The checker and the simulator's operator now treat an even split like the loss of most.
+Two cases of `TestTheOperatorForcesReadinessOnlyIfNoQuorumCanForm` had five of ten nodes as a quorum. They are replaced by one with five, which needs the operator, and one with six, which does not.
+One story of `TestANodeWithAQuorumInReachGetsReady` was split likewise. Two tests of subnets restarted a node in the very second in which six of ten died, and now force the survivors first.
+
+The first build seated a jury when a start's memory grew at its end. `TestLateFirstAnswersDoNotProlongAStart` caught that, and a majority now stands for the whole start.
+
+## Cost
+
+After half of six or more nodes die at once, a restart needs `force-ready` for up to an hour. A start with a majority sends nothing new. A juror pings each contact at most once in 1.5 s, and any peer can ask it to.
+
+## Other options, and what is left
+
+Waiting longer was not built, since a producer that returns after a day's churn would pay for it each time. Counting smaller ties would stop starts whenever one of two reachable nodes is down.
+
+Peers of earlier releases ignore the flag. A partition that begins in a start's last 3 s goes unseen. Within a few percent of half, the samples of a large network can err either way.
+And the small side can still confirm blocks that a start on the large side cannot know of.

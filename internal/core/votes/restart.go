@@ -12,12 +12,12 @@ import (
 //
 // Invariant: a node asks for an owed vote, and takes it, for as long as its peers keep it. See journal/votes-restart.md.
 
-// join extends the owed votes up to now while the node is short of CPU, as when a whole machine starts or returns from a partition.
+// join extends the owed votes up to now while the links are jammed or the node is short of CPU, as when a whole machine starts or returns from a partition.
 // It is owed those that were in the window when that began. A node that is merely cut off, or unready, keeps to the window.
-func (w *window) join(ready bool) {
+func (w *window) join(ready, jammed bool) {
 	ran, lag := w.env.Now()-w.started, w.env.Lag()
 	wasJoined := w.joined
-	if w.joined = lag < busyLag || lag < rejoinLag && ready && wasJoined; w.joined {
+	if w.joined = !jammed && (lag < busyLag || lag < rejoinLag && ready && wasJoined); w.joined {
 		return
 	}
 	if first, end := w.owed(); wasJoined && first >= end {

@@ -108,7 +108,7 @@ func (n *node) congested() bool { return n.NeighbourLag.QueueDelay() >= tick }
 // saturated reports whether more copies would only lengthen the queues. A shorter delay is mostly that of a few slow
 // machines, and the others have room for more. But in a first block, a queue is likely to be growing still.
 func (f *flight) saturated() bool {
-	return f.NeighbourLag.QueueDelay() >= saturatedQueue || f.congested() && f.leastQueue > 0
+	return f.NeighbourLag.QueueDelay() >= saturatedQueue || f.NeighbourLag.Jammed() || f.congested() && f.leastQueue > 0
 }
 
 // untilRound puts a leaf push off to the next round, if links are full. Stripes that wait here and not in the link's queue

@@ -26,6 +26,9 @@ const (
 	lateBy = 20 * time.Millisecond
 	// The latest answers of maxProbes peers are heard, and at least leastProbes.
 	leastProbes, maxProbes = 3, 12
+	// The links are jammed from a delay of jammedQueue, or under any if jammedLoss of about the last jamSamples polls went unanswered.
+	// Less delays votes on links that have room. That lasts for jamTerm, in which the signs may be gone only because the node holds back.
+	jammedQueue, jammedLoss, jamSamples, jamTerm = 450 * time.Millisecond, 0.5, 8, 10 * time.Second
 )
 
 // queueing is the delay in the network's queues, and the evidence for it.
@@ -39,6 +42,9 @@ type queueing struct {
 	nextCheck env.Time
 	// knownUntil is when the latest block that has been seen to its end is forgotten.
 	knownUntil env.Time
+	// unanswered is the share of recent polls that had no answer in time.
+	unanswered  float64
+	jammedUntil env.Time
 }
 
 // probe is how a request fared while stamps showed a queue.
@@ -121,3 +127,18 @@ func (c *NeighbourLag) noteRequest(to *Peer, sent env.Time, late bool) {
 	}
 	q.confirmed = lates >= leastProbes && 2*lates > len(q.probes)
 }
+
+// ObservePoll takes how a request to a random contact has fared.
+func (c *NeighbourLag) ObservePoll(answered bool) {
+	q := &c.queueing
+	if q.unanswered -= q.unanswered / jamSamples; !answered {
+		q.unanswered += 1.0 / jamSamples
+	}
+	if delay := c.QueueDelay(); delay >= jammedQueue || delay > 0 && q.unanswered > jammedLoss {
+		q.jammedUntil = c.env.Now() + jamTerm
+	}
+}
+
+// Jammed reports whether the queues overflow, or are longer than waits allow for. Whatever is sent again then keeps them full.
+// See journal/bugs/shared-links-collapse.md.
+func (c *NeighbourLag) Jammed() bool { return c != nil && c.env.Now() < c.queueing.jammedUntil }

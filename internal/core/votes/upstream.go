@@ -134,6 +134,9 @@ func (u *upstream) answered(from *peer.Peer) {
 		return
 	}
 	u.meet(from.Tag())
+	if u.silence.lasts() && len(u.table.Private()) > 0 { // whose answers have hidden it
+		u.load.endSilence(u.env.Now() - u.silence.since)
+	}
 	u.silence.answered()
 	u.older = 0
 	u.countExpired()

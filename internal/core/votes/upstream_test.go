@@ -297,3 +297,16 @@ func TestTheLastSentryCountsNoVoteThatEveryLiveNodeGot(t *testing.T) {
 		t.Errorf("%d votes are counted as not spread, and every live node got them", counted)
 	}
 }
+
+func TestASentryAndItsValidatorRideOutAnOutageLikeAnyNode(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 0)
+	validator, sentry := w.nodes[0], w.nodes[1]
+	validator.hideBehind(w.nodes[1:2])
+	cast := w.vote(w.nodes[2:3], 50, 2*Window)
+	sentry.reaches = func(n *node) bool { return n == validator }
+	cast = append(cast, w.vote(w.nodes[2:3], 50, Window+time.Second)...)
+	sentry.reaches = nil
+	w.run(Window)
+	w.expect(w.nodes, cast, 1)
+}

@@ -54,6 +54,10 @@ type Estimator struct {
 	complaints env.Bucket
 	depth      depth // of all flows together
 
+	// overtaken is how many of the next gaps in the counters are taken for reordering: those that have been filled late,
+	// and a few more, or chance loss would use them up.
+	overtaken float64
+
 	underrated stretch // of the downlink
 	bursts     bursts
 	guard      guard

@@ -163,6 +163,11 @@ func (e *Estimator) sampleArrival(from *peer.Peer, bytes int, at env.Time) {
 	if at-in.at < witnessHalfLife && from.Skipped > 0 && !e.lagging() {
 		lost = int(min(from.Skipped, maxMissing))
 	}
+	if from.Overtaken {
+		e.overtaken = min(e.overtaken+1+firstLoss, maxMissing)
+	}
+	late := min(lost, int(e.overtaken))
+	lost, e.overtaken = lost-late, e.overtaken-float64(late)
 	s := sample{e.down.offer(at, bytes, e.down.pace(at)), 1 + lost, lost}
 	s.bytes *= s.sent
 	in.exchanged(at, s.sent)

@@ -348,3 +348,23 @@ func TestAFullUplinkFindsItsRecoveryThoughTrainsHaveSpentTheirAllowance(t *testi
 		}
 	})
 }
+
+// Each stripe comes in a random order, as under a few milliseconds of jitter.
+func TestReorderingDoesNotLimitTheDownlink(t *testing.T) {
+	const stripe = 16
+	r := newRig(1, 100, pipe{mbit: 100, queue: 1 << 20})
+	for round := range 100 {
+		next := map[int]int{}
+		for _, datagram := range r.clock.Rand.Perm(stripe * len(r.contacts)) {
+			sender, place := datagram/stripe, datagram%stripe
+			from := r.contacts[sender]
+			from.Skipped, from.Overtaken, next[sender] = uint32(max(0, place-next[sender])), place < next[sender], max(next[sender], place+1)
+			r.Received(from, wire.TypeShred, fullDatagram, 0)
+			from.Overtaken = false
+			if r.run(ms / 8); round > 5 && r.Estimator.down.since == r.clock.Now()-ms/8 {
+				t.Fatalf("the downlink is cut to %d Mbit/s in round %d", r.mbits()[1], round)
+			}
+		}
+		r.run(time.Second)
+	}
+}

@@ -24,3 +24,25 @@ func TestAClaimedQueueCountsAtOnceAndUntilPromptPongsRefuteIt(t *testing.T) {
 		t.Errorf("after a repeated lie %d were pinged, and the delay is %v", len(pinged), neighbourLag.QueueDelay())
 	}
 }
+
+func TestUnansweredPollsShowAJamOnlyUnderAQueueAndItEnds(t *testing.T) {
+	clock := envtest.NewClock(time.Hour)
+	neighbourLag := telling(clock, make([]time.Duration, 40)...)[0].NeighbourLag
+	neighbourLag.Ping = func(*Peer) {}
+	jams := func(answered bool) bool {
+		for range 2 * jamSamples {
+			clock.Run(time.Second)
+			neighbourLag.ObservePoll(answered)
+		}
+		return neighbourLag.Jammed()
+	}
+	if jams(false) {
+		t.Error("a partition is a jam")
+	}
+	if neighbourLag.ObserveQueue(80 * time.Millisecond); !jams(false) {
+		t.Error("a queue that drops is no jam")
+	}
+	if neighbourLag.SettleQueue(80 * time.Millisecond); jams(true) {
+		t.Error("the jam outlasts the loss")
+	}
+}

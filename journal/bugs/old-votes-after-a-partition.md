@@ -29,6 +29,7 @@ Each of these keeps votes that are promised. Where the two promises conflict, de
 | 8 s old | The node fetches the rest of a slot, or all its peers have just been silent. | [Allowing the first only under lag or on full links](../alternatives/fetch-late-only-under-load.patch) lost a vote at 7 of 8 sound nodes in `TestAVoteThatLeftItsVoterAtTheEndOfItsWindowStillSpreads`, and 15 deliveries in `TestASlowBystanderCostsTheOthersNothing`. |
 | 20 s old | It was signed in the 2 s before the node's start. Only streams of the whole window carry it. | A quick restart must lose none. On full machines, 27 of 80 did. |
 | 20 s old | The node was short of CPU, as above. | Real nodes lost votes that were cast after their partition had healed. |
+| 20 s old | Shared links are [jammed](shared-links-collapse.md). | 99.0% of the votes arrived in place of 99.98%. |
 | 19 s old | It arrived within the window, and waited for a processor. | [In a storm](../votes-backlog.md), the worst node got 48% of the votes in place of 99.4%. |
 
 ## Cost

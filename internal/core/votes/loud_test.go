@@ -19,23 +19,28 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// loudPlan returns a small loud-voter network with one voter, which is on the slowest link. Unless the
-// settings say otherwise, one copy of its votes takes three quarters of that link.
-func loudPlan(t *testing.T, settings ...string) (p *plan.Plan, voter int) {
-	s, err := scenario.Load("../../../scenarios/loud-voter.toml")
+func planOf(t *testing.T, name string, settings ...string) *plan.Plan {
+	s, err := scenario.Load("../../../scenarios/" + name + ".toml")
 	if err != nil {
 		t.Fatal(err)
 	}
-	small := []string{"nodes=30", "warmup=1s", "duration=6s", "drain=8s", "blocks.size=100000", "votes.size=1024", "votes.rate=750"}
-	for _, setting := range append(small, settings...) {
+	for _, setting := range settings {
 		if err := s.Override(setting); err != nil {
 			t.Fatal(err)
 		}
 	}
-	p, err = plan.New(s)
+	p, err := plan.New(s)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return p
+}
+
+// loudPlan returns a small loud-voter network with one voter, which is on the slowest link. Unless the
+// settings say otherwise, one copy of its votes takes three quarters of that link.
+func loudPlan(t *testing.T, settings ...string) (p *plan.Plan, voter int) {
+	small := []string{"nodes=30", "warmup=1s", "duration=6s", "drain=8s", "blocks.size=100000", "votes.size=1024", "votes.rate=750"}
+	p = planOf(t, "loud-voter", append(small, settings...)...)
 	slowest := len(p.Classes) - 1
 	voter = p.Select(func(n *plan.Node) bool { return n.Class == slowest })[0]
 	for i := range p.Nodes {

@@ -311,6 +311,31 @@ func (p *space) leaseForConsumers(h *history) {
 		p.index.wantSiblings(h)
 	}
 	p.index.setLease(h, lease{asker: h.keeper, seq: hole}, owed)
+	p.leaseParent(h)
+}
+
+// leaseParent keeps a lease for the consumers on the missing parent of a live block whose number has been pruned.
+// Peers list only the end of such a branch.
+func (p *space) leaseParent(h *history) {
+	x := p.index
+	if !h.pruned || len(p.consumers.Set) == 0 {
+		return
+	}
+	if h.tracer == 0 {
+		x.lastAsker++
+		h.tracer = x.lastAsker
+	}
+	asked := lease{asker: h.tracer, single: true}
+	for _, held := range h.ranges {
+		if held.First > h.beforeBase.Seq {
+			break
+		}
+		live := func(e *entry) bool { return x.outlived(h, e) && e.AgeAt(x.clock) <= x.window }
+		if _, gone := h.goneFor(h.tracer, held.First-1); !gone && slices.ContainsFunc(h.versions(held.First), live) {
+			asked.seq = held.First - 1
+		}
+	}
+	x.setLease(h, asked, asked.seq != 0)
 }
 
 // nextHole turns the queue to the first lease that lacks a block in its reach, and returns the hole there.

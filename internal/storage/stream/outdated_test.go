@@ -136,3 +136,17 @@ func TestTheBackupOfARunningNodeKeepsWhatItsCopyOfAConsumerNeeds(t *testing.T) {
 		t.Errorf("the restored node has %v", s.Ranges(st.Alice))
 	}
 }
+
+func TestAReturnersRestartHidesNoLiveBlockOfAnExpiredNumber(t *testing.T) {
+	items, other, disk := signed(105), signed(51, otherBytes(51, 51))[50:], memfs.New()
+	s := openAt(t, disk, 0)
+	st.Save(t, s, time.Second, items[:40]...)
+	st.Must(t, s.Close())
+	s = openAt(t, disk, 24*time.Hour)
+	st.Must(t, s.BeginAfter(st.After(items[102])))
+	other[0].Old = true
+	st.Save(t, s, time.Second, append(other, items[103:]...)...)
+	r := readerOf(t, items)
+	r.drain(overdue(openAt(t, disk.Clone(), 24*time.Hour+time.Minute), r.place()))
+	r.want(other, 0)
+}

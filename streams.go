@@ -77,6 +77,12 @@ func (n *Node) Listen(service string) (net.Listener, error) {
 	return l, err
 }
 
+// FavourStreams gives incoming streams half of the downlink, from any distance and while blocks arrive, until it is called with false.
+// It is for a node that syncs its state, and must outrun the chain. Its blocks can take twice as long meanwhile.
+func (n *Node) FavourStreams(on bool) {
+	_ = n.driver.Do(func() { n.core.Tunnel.Favour(on) }) // a node that has stopped has no streams
+}
+
 // Providers searches the network for other nodes that listen for a service, and returns up to 64. They are hints:
 // some may be gone, or be lies, so dial them in order until one serves. Each call may find others.
 func (n *Node) Providers(ctx context.Context, service string) (keys []Key, err error) {

@@ -69,11 +69,16 @@ func (n *Node) keepUp() error {
 	var watch stopwatch
 	var asked progress // where consensus stood at the last request
 	patience := answerPatience
+	n.lark.FavourStreams(true) // block sync and state sync must outrun the chain
+	n.awaitSync()
+	n.lark.FavourStreams(false)
 	for pause(n.ctx, pollPause) {
-		if n.comet.ConsensusReactor().WaitSync() {
-			continue
-		}
 		rs := n.consensus.GetRoundState()
+		if hasLeftCommit(rs) {
+			if err := n.recommit(); err != nil {
+				return err
+			}
+		}
 		stalled := watch.still(rs) >= stallTime && rs.Step != cstypes.RoundStepNewHeight
 		if !stalled && n.chain.frontier() <= rs.Height+1 {
 			continue
@@ -97,6 +102,13 @@ func (n *Node) keepUp() error {
 		watch = stopwatch{}
 	}
 	return nil
+}
+
+// awaitSync waits until state sync and block sync are over, or the node ends.
+func (n *Node) awaitSync() {
+	for live := true; live && n.comet.ConsensusReactor().WaitSync(); {
+		live = pause(n.ctx, pollPause)
+	}
 }
 
 // pickSource ignores the heights that peers claim, so that a liar is asked no more than others. After a request

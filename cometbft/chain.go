@@ -105,6 +105,9 @@ func (c *chain) frontier() int64 {
 	return c.height
 }
 
+// lags reports whether the chain has decided a height beyond the one that this node is at.
+func (n *Node) lags() bool { return n.chain.frontier() > n.chain.current()+1 }
+
 // judgeProposal rejects a block that is out of turn, and defers one for a height that the chain has not reached.
 // A node that lags cannot tell whose turn it is. It accepts, so that it still relays and has the blocks when it gets there.
 func (c *chain) judgeProposal(b larkcast.Block) larkcast.Verdict {

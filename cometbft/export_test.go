@@ -23,6 +23,8 @@ var (
 	WriteMessage  = writeMessage
 	EncodeVote    = encodeVote
 	Take          = (*Node).take
+
+	JudgeTransactions = (*Node).judgeTransactions
 )
 
 // SplitNoProposal makes the process propose as an earlier release does.
@@ -32,6 +34,9 @@ func SplitNoProposal() {
 		return [][]byte{whole}, err
 	}
 }
+
+// SawVote tells the node that a validator has voted at a height.
+func (n *Node) SawVote(voter larkcast.Key, height int64) { n.chain.sawVote(voter, height) }
 
 // Swap is a search in which a peer is swapped.
 func (n *Node) Swap() { n.peers.refill(true) }

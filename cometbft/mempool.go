@@ -3,12 +3,11 @@ package cometbft
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/mempool"
-	"github.com/cometbft/cometbft/state"
-	"github.com/cometbft/cometbft/types"
 
 	"github.com/larkcast/larkcast"
 )
@@ -17,29 +16,18 @@ import (
 // Between mempools, CometBFT's own reactor carries transactions, since it keeps their order and offers none that is committed.
 const Topic = "cometbft.txs.1"
 
-// topicMemory is how long a topic takes equal bytes only once.
-const topicMemory = 2 * time.Minute
-
 // takeTransactions subscribes once the node can tell what has been committed lately, which the topic may still offer.
-func (n *Node) takeTransactions(states state.Store) error {
+func (n *Node) takeTransactions() error {
 	if _, ok := n.comet.MempoolReactor().(*mempool.Reactor); !ok { // the application has a mempool of its own
 		return nil
 	}
-	for n.comet.ConsensusReactor().WaitSync() {
-		if !pause(n.ctx, pollPause) {
-			return nil
-		}
-	}
+	n.awaitSync()
 	if !pause(n.ctx, time.Until(n.historyBegins().Add(topicMemory))) {
 		return nil
 	}
-	n.recallCommitted(states) // again, since the cache keeps none that failed in the blocks which it has caught up on
 	topic, err := n.lark.Subscribe(Topic, larkcast.TopicConfig{Judge: n.judgeTransactions})
 	if err != nil {
 		return err
-	}
-	if pause(n.ctx, topicMemory) {
-		n.committed.Clear()
 	}
 	<-n.ctx.Done()
 	return topic.Close()
@@ -58,37 +46,19 @@ func (n *Node) historyBegins() time.Time {
 	return base.Header.Time
 }
 
-// recallCommitted stands in for the mempool's cache, which a restart empties.
-func (n *Node) recallCommitted(states state.Store) {
-	blocks, since := n.comet.BlockStore(), time.Now().Add(-topicMemory)
-	for block := blocks.LoadBlock(blocks.Height()); block != nil; block = blocks.LoadBlock(block.Height - 1) {
-		executed, _ := states.LoadFinalizeBlockResponse(block.Height) // a node may be set to discard them
-		for i, tx := range block.Txs {
-			results := executed.GetTxResults()
-			n.committed.LoadOrStore(tx.Key(), i >= len(results) || results[i].IsOK())
-		}
-		if block.Time.Before(since) {
-			return
-		}
-	}
-}
-
-// hasSucceeded is for transactions from peers. One that has failed in its block may have been sent again on purpose.
-func (n *Node) hasSucceeded(tx []byte) bool {
-	outcome, _ := n.committed.Load(types.Tx(tx).Key())
-	succeeded, _ := outcome.(bool)
-	return succeeded
-}
-
 // judgeTransactions puts transactions in the mempool, and lets those travel on that the application takes.
 func (n *Node) judgeTransactions(ctx context.Context, batch []larkcast.Message) ([]larkcast.Verdict, error) {
+	if n.lags() { // so it cannot tell what has been committed
+		return slices.Repeat([]larkcast.Verdict{larkcast.NotYet}, len(batch)), nil
+	}
+	n.committed.read(n.comet.BlockStore(), nil)
 	type result struct {
 		index   int
 		verdict larkcast.Verdict
 	}
 	results := make(chan result, len(batch))
 	for i, m := range batch {
-		if _, found := n.committed.Load(types.Tx(m.Data).Key()); found {
+		if _, found := n.committed.find(m.Data); found {
 			results <- result{i, larkcast.Reject}
 			continue
 		}

@@ -75,7 +75,7 @@ type Node struct {
 	metrics   *p2p.Metrics
 	databases []dbm.DB
 	servers   []larkcast.Key // of state sync
-	committed sync.Map       // by key, whether each transaction of the blocks just before the start has succeeded
+	committed committed
 
 	ctx     context.Context
 	fail    context.CancelCauseFunc
@@ -207,7 +207,7 @@ func (n *Node) run(env *rpccore.Environment, in *inbox, limits *config.P2PConfig
 	if err := n.advance(); err != nil {
 		return err
 	}
-	n.recallCommitted(env.StateStore)
+	n.committed.read(n.comet.BlockStore(), env.StateStore)
 	if err := n.watchConsensus(in.stepped); err != nil {
 		return err
 	}
@@ -216,7 +216,7 @@ func (n *Node) run(env *rpccore.Environment, in *inbox, limits *config.P2PConfig
 	}
 	in.start(n.consensus)
 	n.spawn(n.keepUp)
-	n.spawn(func() error { return n.takeTransactions(env.StateStore) })
+	n.spawn(n.takeTransactions)
 	return errors.Join(n.serveCatchUp(), n.serveLight(env), n.connectPeers(limits))
 }
 

@@ -217,7 +217,7 @@ func (ps *peers) receive(p *streamPeer, channel byte, data []byte) (err error) {
 	case *blocksyncpb.BlockResponse, *statesyncpb.SnapshotsResponse:
 		p.supplies.Store(true)
 	case *mempoolpb.Txs: // a peer that lags may have taken them from the topic
-		if m.Txs = slices.DeleteFunc(m.Txs, ps.hasSucceeded); len(m.Txs) == 0 {
+		if m.Txs = slices.DeleteFunc(m.Txs, ps.committed.wouldBeCached); len(m.Txs) == 0 {
 			return nil
 		}
 	}

@@ -114,3 +114,20 @@ func TestAPeerBringsNoCommittedTransactionBackAfterARestart(t *testing.T) {
 func TestTheTopicBringsNoFailedTransactionBackAfterARestart(t *testing.T) {
 	postAroundARestart(t, "validator/nobody", 0)
 }
+
+func TestTheTopicBringsNoFailedTransactionBackToARunningNode(t *testing.T) {
+	c := planChain(t, 2, testnet.Plan{Validators: 1})
+	c.start(0)
+	c.await(0, 2, nil)
+	wallet := c.plain(1)
+	must(t, wallet.Post(c.ctx, cometbft.Topic, []byte("first=1")))
+	c.awaitValue(0, "first", "1")
+	c.submit(0, "validator/nobody=1")
+	c.submit(0, "second=2")
+	c.awaitValue(0, "second", "2")
+	must(t, wallet.Post(c.ctx, cometbft.Topic, []byte("validator/nobody=1"), []byte("third=3")))
+	c.awaitValue(0, "third", "3")
+	if got := c.committed(0); !slices.Equal(got, []string{"first", "validator/nobody", "second", "third"}) {
+		t.Errorf("the chain has %v", got)
+	}
+}

@@ -50,8 +50,14 @@ type receiver struct {
 	byOrigin map[overlay.Origin]*source
 	inBlock  bool // when the grants were last revised
 	outdated bool // a sender is about to run out of its free burst
+	favoured bool // so that streams do not give way to blocks
 	timer    *env.Timer
 }
+
+// Favour sets whether streams keep all of downShare while a block arrives.
+func (t *Tunnel) Favour(on bool) { t.receiver.favoured, t.receiver.outdated = on, true }
+
+func (t *Tunnel) givesWay() bool { return !t.receiver.favoured && t.Busy() }
 
 func (t *Tunnel) receive(p *Path, m *wire.Packet) {
 	now, size := t.Env.Now(), uplink.WireSize(m)
@@ -93,7 +99,7 @@ func (t *Tunnel) list(p *Path) *source {
 
 // Flush is that of mesh.Service. It slows the senders as soon as a block begins to arrive.
 func (t *Tunnel) Flush() {
-	if r := &t.receiver; len(r.sources) > 0 && (r.outdated || r.inBlock != t.Busy()) {
+	if r := &t.receiver; len(r.sources) > 0 && (r.outdated || r.inBlock != t.givesWay()) {
 		t.revise()
 	}
 }
@@ -124,12 +130,17 @@ func (t *Tunnel) tick() {
 }
 
 // cost is what a byte from a peer counts for.
-func (p *Path) cost() float64 { return max(1, float64(p.peer.RTT)/float64(nearRTT)) }
+func (r *receiver) cost(p *Path) float64 {
+	if r.favoured {
+		return 1
+	}
+	return max(1, float64(p.peer.RTT)/float64(nearRTT))
+}
 
 // revise divides the share of the downlink among origins, and each origin's among its peers.
 func (t *Tunnel) revise() {
 	r := &t.receiver
-	r.inBlock, r.outdated = t.Busy(), false
+	r.inBlock, r.outdated = t.givesWay(), false
 	_, down := t.Uplink.Rates()
 	scale := 1.0
 	if r.inBlock {
@@ -138,7 +149,7 @@ func (t *Tunnel) revise() {
 	totals, demands := make([]float64, len(r.sources)), make([][]float64, len(r.sources))
 	for i, s := range r.sources {
 		for _, p := range s.paths {
-			demand := p.in.demand() * p.cost()
+			demand := p.in.demand() * r.cost(p)
 			totals[i], demands[i] = totals[i]+demand, append(demands[i], demand)
 		}
 	}
@@ -146,7 +157,7 @@ func (t *Tunnel) revise() {
 	for i, s := range r.sources {
 		rate := scale * fairShare(each, demands[i])
 		for _, p := range s.paths {
-			t.grant(p, max(rate/p.cost(), leastGrant))
+			t.grant(p, max(rate/r.cost(p), leastGrant))
 		}
 	}
 }

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - Packets take at most upShare of the uplink, and go to a peer no faster than it has granted.
-//   - The grants to all peers add up to about downShare of the downlink, and to far less while a block arrives.
+//   - The grants to all peers add up to about downShare of the downlink, and to far less while a block arrives, unless streams are favoured.
 //   - Both directions are shared equally among origins.
 //   - The host is told once of every packet that it sent, by Left, unless Closed comes first.
 //   - A tunnel that carries nothing sets no timer and draws no randomness.

@@ -185,3 +185,14 @@ func (u *stuckUplink) Queue(r uplink.Run) bool {
 	u.run = r
 	return true
 }
+
+func TestFavouredStreamsHaveHalfOfTheDownlinkFromAfarAndBesideBlocks(t *testing.T) {
+	w, n := start(2)
+	n[1].pour(w, n[0], time.Millisecond)
+	w.Every(time.Millisecond, func() { n[0].Peer(n[1].Node).RTT = 160 * time.Millisecond })
+	for _, favoured := range []bool{false, true, false} {
+		n[0].Do(func() { n[0].busy = favoured; n[0].tunnel.Favour(favoured) })
+		w.Run(time.Second)
+		n[0].wantMbit(t, w, map[*node]float64{n[1]: map[bool]float64{false: 0.5, true: 2}[favoured]})
+	}
+}

@@ -19,6 +19,8 @@ const (
 	reuseFor = idleLimit - keepEvery
 	// probeAfter is how long a new stream waits to be accepted before it probes.
 	probeAfter, probeSize = 250 * time.Millisecond, 24
+	// asksAt is the byte of a probe that asks for one in return.
+	asksAt = 9
 	// lingerFor is how long the peer alone can keep a connection, to read what was written.
 	lingerFor = 5 * time.Minute
 )
@@ -39,6 +41,7 @@ type connection struct {
 	opened, peerClosed uint64
 	peerSays           bool
 	probesOwed         int
+	asks               bool // in its next probe, for one of the peer
 }
 
 // adopt looks after a connection until it ends. The caller holds mu, and is one of running.
@@ -95,14 +98,17 @@ func (c *connection) keepAlive() {
 
 // probe sends a packet that is long enough to draw a stateless reset. A peer that has dropped the session, as during
 // this node's pause, has no other way to say so: here the session only gets new keys.
-// It also says how many streams this end has closed. It can wait, until the connection ends.
+// It also says how many streams this end has closed, and how far it has read the others. It can wait, until the connection ends.
 func (c *connection) probe() {
 	var b [probeSize]byte
 	c.host.mu.Lock()
 	b[0] = 1
 	binary.BigEndian.PutUint64(b[1:], c.opened-uint64(c.streams))
+	if c.asks {
+		b[asksAt], c.asks = 1, false
+	}
 	c.host.mu.Unlock()
-	_ = c.SendDatagram(b[:]) // if it fails, the connection has ended
+	_ = c.SendDatagram(c.meter.appendProgress(b[:])) // if it fails, the connection has ended
 }
 
 // probeSoon is for a caller that holds the host's mutex.
@@ -121,11 +127,23 @@ func (c *connection) probeSoon() {
 	}()
 }
 
+// ask has the peer say how far it has read.
+func (c *connection) ask() {
+	c.host.mu.Lock()
+	defer c.host.mu.Unlock()
+	c.asks = true
+	c.probeSoon()
+}
+
 func (c *connection) onProbe(b []byte) {
 	if len(b) >= probeSize && b[0] == 1 {
+		c.meter.onProgress(b[probeSize:])
 		c.host.mu.Lock()
 		defer c.host.mu.Unlock()
 		c.peerSays, c.peerClosed = true, max(c.peerClosed, binary.BigEndian.Uint64(b[1:]))
+		if b[asksAt] == 1 {
+			c.probeSoon()
+		}
 	}
 }
 
@@ -146,11 +164,12 @@ func (c *connection) explain(err error) error {
 
 // wrap counts a new stream.
 func (c *connection) wrap(s *quic.Stream) *Stream {
-	c.meter.opened(s.StreamID())
+	moved := make(chan struct{}, 1)
+	c.meter.opened(s.StreamID(), moved)
 	c.host.mu.Lock()
 	defer c.host.mu.Unlock()
 	c.streams++
 	c.opened++
 	c.heard = time.Now()
-	return &Stream{stream: s, connection: c}
+	return &Stream{stream: s, connection: c, moved: moved}
 }

@@ -37,17 +37,43 @@ type meter struct {
 	held     int
 	inFlight int
 	reviewed int // the least use since the last review
+	untold   int // what has been given back since the last probe
+
+	written   map[quic.StreamID]*written
+	peerTells bool // how far it has read. Earlier releases do not.
 }
 
 // unread is the frames of one stream that the application has yet to read.
 type unread struct {
 	read   int64
 	spans  map[int64]int // memory, by the span in which the frames end
-	closed bool          // so that no more are kept
+	held   int           // in all spans
+	closed bool          // or read to its end, so that no more are kept
+}
+
+// add counts a frame, and returns its memory.
+func (u *unread) add(f *qlog.StreamFrame) int {
+	size := frameOverhead + frameBuffer
+	if f.Length < pooledFrame {
+		size = frameOverhead + int(f.Length)
+	}
+	u.spans[(f.Offset+f.Length)/span] += size
+	u.held += size
+	return size
+}
+
+// advance notes that all before an offset has been read, and returns the memory that this gives back.
+func (u *unread) advance(to int64) (freed int) {
+	for i := u.read / span; i < to/span; i++ {
+		freed += u.spans[i]
+		delete(u.spans, i)
+	}
+	u.read, u.held = max(u.read, to), u.held-freed
+	return freed
 }
 
 func (h *Host) metered(ctx context.Context) context.Context {
-	return context.WithValue(ctx, meterKey{}, &meter{review: h.reviewMemory, streams: map[quic.StreamID]*unread{}})
+	return context.WithValue(ctx, meterKey{}, &meter{review: h.reviewMemory, streams: map[quic.StreamID]*unread{}, written: map[quic.StreamID]*written{}})
 }
 
 func meterOf(ctx context.Context) *meter { return ctx.Value(meterKey{}).(*meter) }
@@ -63,6 +89,15 @@ func (m *meter) RecordEvent(event qlogwriter.Event) {
 		for _, f := range e.Frames {
 			if frame, ok := f.Frame.(*qlog.StreamFrame); ok {
 				m.keep(frame)
+			}
+		}
+	case qlog.PacketSent:
+		for _, f := range e.Frames {
+			if frame, ok := f.Frame.(*qlog.StreamFrame); ok {
+				if w, end := m.written[frame.StreamID], frame.Offset+frame.Length; w != nil && end > w.framed {
+					w.framed = end
+					w.add(frame)
+				}
 			}
 		}
 	case qlog.MetricsUpdated:
@@ -86,15 +121,9 @@ func (m *meter) keep(f *qlog.StreamFrame) {
 	if u == nil && f.StreamID >= m.unseen {
 		u = m.stream(f.StreamID)
 	}
-	if u == nil || u.closed || f.Length == 0 || end <= u.read {
-		return
+	if u != nil && !u.closed && f.Length > 0 && end > u.read {
+		m.held += u.add(f)
 	}
-	size := frameOverhead + frameBuffer
-	if f.Length < pooledFrame {
-		size = frameOverhead + int(f.Length)
-	}
-	u.spans[end/span] += size
-	m.held += size
 }
 
 func (m *meter) stream(id quic.StreamID) *unread {
@@ -104,26 +133,25 @@ func (m *meter) stream(id quic.StreamID) *unread {
 	return m.streams[id]
 }
 
-func (m *meter) opened(id quic.StreamID) {
+func (m *meter) opened(id quic.StreamID, moved chan struct{}) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.stream(id)
+	m.written[id] = &written{unread: unread{spans: map[int64]int{}}, moved: moved}
 	m.unseen = max(m.unseen, id+1)
 }
 
-func (m *meter) read(id quic.StreamID, bytes int) {
+// read notes what a Read has returned, and reports whether the peer should now be told.
+func (m *meter) read(id quic.StreamID, bytes int, ended bool) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	u := m.streams[id]
 	if u == nil {
-		return
+		return false
 	}
-	first := u.read / span
-	u.read += int64(bytes)
-	for i := first; i < u.read/span; i++ {
-		m.held -= u.spans[i]
-		delete(u.spans, i)
-	}
+	freed := u.advance(u.read + int64(bytes))
+	m.held, m.untold, u.closed = m.held-freed, m.untold+freed, u.closed || ended
+	return m.untold >= tellStep && m.untold-freed < tellStep
 }
 
 // closed notes that the application reads no more. quic-go keeps the frames until the peer has ended the stream too.

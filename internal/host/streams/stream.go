@@ -1,6 +1,7 @@
 package streams
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,10 +33,13 @@ type Stream struct {
 	connection *connection
 
 	reading, writing sync.Mutex
-	timing           sync.Mutex // is held to set the write deadline
-	greeted          bool       // the peer's first byte has been read
-	finished         atomic.Bool
-	closed           sync.Once
+	timing           sync.Mutex    // is held to set the write deadline
+	writeBy          time.Time     // which is this
+	moved            chan struct{} // holds a token when that has changed, or the peer has read
+	greeted          bool          // the peer's first byte has been read
+	size             int64         // of all that was written
+	finished, closed atomic.Bool
+	closing          sync.Once
 }
 
 // Peer returns the key of the other end.
@@ -52,19 +56,34 @@ func (s *Stream) RemoteAddr() net.Addr { return Addr(s.Peer()) }
 
 // SetDeadline implements net.Conn.
 func (s *Stream) SetDeadline(t time.Time) error {
-	return errors.Join(s.SetReadDeadline(t), s.SetWriteDeadline(t))
+	return cmp.Or(s.SetReadDeadline(t), s.SetWriteDeadline(t))
 }
 
 // SetReadDeadline implements net.Conn.
-func (s *Stream) SetReadDeadline(t time.Time) error { return s.stream.SetReadDeadline(t) }
+func (s *Stream) SetReadDeadline(t time.Time) error {
+	if s.closed.Load() {
+		return errClosedHere
+	}
+	return s.stream.SetReadDeadline(t)
+}
 
-// SetWriteDeadline implements net.Conn. Once writing is finished the deadline has always passed, which is what interrupts a Write.
+// SetWriteDeadline implements net.Conn.
 func (s *Stream) SetWriteDeadline(t time.Time) error {
+	if s.closed.Load() {
+		return errClosedHere
+	}
+	return s.limitWrites(t)
+}
+
+// limitWrites sets their deadline. Once writing is finished that has always passed, which is what interrupts a Write.
+func (s *Stream) limitWrites(t time.Time) error {
 	s.timing.Lock()
 	defer s.timing.Unlock()
 	if s.finished.Load() {
 		t = time.Now()
 	}
+	s.writeBy = t
+	signal(s.moved)
 	return s.stream.SetWriteDeadline(t)
 }
 
@@ -73,52 +92,95 @@ func (s *Stream) greet() error {
 	return err
 }
 
-func (s *Stream) awaitGreeting() (err error) {
-	if !s.greeted {
-		var n int
-		n, err = io.ReadFull(s.stream, make([]byte, 1))
-		s.connection.meter.read(s.stream.StreamID(), n)
-		s.greeted = err == nil
+func (s *Stream) awaitGreeting() error {
+	if s.greeted {
+		return nil
 	}
-	return s.connection.explain(err)
+	n, err := io.ReadFull(s.stream, make([]byte, 1))
+	s.greeted = err == nil
+	return s.account(n, err)
 }
 
 func (s *Stream) Read(b []byte) (int, error) {
 	s.reading.Lock()
 	defer s.reading.Unlock()
-	if err := s.awaitGreeting(); err != nil {
+	if s.closed.Load() {
+		return 0, errClosedHere
+	} else if err := s.awaitGreeting(); err != nil {
 		return 0, err
 	}
 	n, err := s.stream.Read(b)
-	s.connection.meter.read(s.stream.StreamID(), n)
-	return n, s.connection.explain(err)
+	return n, s.account(n, err)
+}
+
+// account tells the meter of a read, and explains its error.
+func (s *Stream) account(n int, err error) error {
+	c := s.connection
+	if c.meter.read(s.stream.StreamID(), n, errors.Is(err, io.EOF)) {
+		c.host.mu.Lock()
+		c.probeSoon()
+		c.host.mu.Unlock()
+	}
+	return c.explain(err)
 }
 
 func (s *Stream) Write(b []byte) (n int, err error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if s.finished.Load() {
+	if s.finished.Load() || s.closed.Load() {
 		return 0, errClosedHere
 	}
-	if n, err = s.stream.Write(b); err != nil && s.finished.Load() {
+	for more := true; more; more = err == nil && n < len(b) {
+		s.awaitRoom()
+		var step int
+		step, err = s.stream.Write(b[n:min(n+writeStep, len(b))])
+		n, s.size = n+step, s.size+int64(step)
+	}
+	if err != nil && s.finished.Load() {
 		return n, errClosedHere
 	}
 	return n, s.connection.explain(err)
 }
 
+// awaitRoom waits until the peer has memory for more, or a write would fail.
+func (s *Stream) awaitRoom() {
+	for !s.connection.meter.hasRoom(s.stream.StreamID()) {
+		wait := probeAfter
+		s.timing.Lock()
+		if !s.writeBy.IsZero() {
+			wait = min(wait, time.Until(s.writeBy))
+		}
+		if s.timing.Unlock(); wait <= 0 {
+			return
+		}
+		select {
+		case <-s.moved:
+		case <-time.After(wait):
+			s.connection.ask()
+		case <-s.stream.Context().Done():
+			return
+		}
+	}
+}
+
 // CloseWrite ends this side's writing, as on a TCP connection. It interrupts a Write.
 func (s *Stream) CloseWrite() error {
 	s.finished.Store(true)
-	_ = s.SetWriteDeadline(time.Now()) // quic-go's Close must not meet a Write
+	_ = s.limitWrites(time.Now()) // quic-go's Close must not meet a Write
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	_ = s.stream.Close() // it fails if the peer reads no more, which a Read then shows
+	if s.size <= 1 {     // only the greeting
+		s.size = 0
+	}
+	s.connection.meter.finished(s.stream.StreamID(), s.size)
 	return nil
 }
 
 // Close still delivers what was written.
 func (s *Stream) Close() error {
-	s.closed.Do(func() {
+	s.closing.Do(func() {
+		s.closed.Store(true)
 		s.stream.CancelRead(codeClosed)
 		_ = s.CloseWrite()
 		s.release()
@@ -135,7 +197,9 @@ func (s *Stream) Abort(cause error) {
 	case errors.Is(cause, ErrNoService):
 		code = codeNoService
 	}
-	s.closed.Do(func() {
+	s.closing.Do(func() {
+		s.closed.Store(true)
+		s.connection.meter.finished(s.stream.StreamID(), 0)
 		s.stream.CancelWrite(code)
 		s.stream.CancelRead(code)
 		s.release()

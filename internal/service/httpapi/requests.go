@@ -79,8 +79,9 @@ func exchange(ctx context.Context, c larkcast.PeerConn, request []byte, into *an
 	if err != nil {
 		c.Abort(err)
 	}
+	err = errors.Join(err, c.Close()) // which ends the write, if the service has answered without reading all
 	<-written
-	return errors.Join(err, c.Close())
+	return err
 }
 
 // readFrom adds a peer's answer.

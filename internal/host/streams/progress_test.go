@@ -1,0 +1,142 @@
+package streams
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/quic-go/quic-go"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/meshtest"
+)
+
+// trickle writes small frames until that fails.
+func trickle(to net.Conn) (err error) {
+	for ; err == nil; time.Sleep(10 * time.Millisecond) {
+		_, err = to.Write(make([]byte, pooledFrame+2))
+	}
+	return err
+}
+
+// widened returns a stream whose reader has the largest window.
+func widened(t *testing.T, a, b *node) (near *Stream, far net.Conn) {
+	near, far = a.connect(t, b, "feed")
+	go func() { _, _ = far.Write(make([]byte, 4<<20)) }()
+	_, err := io.CopyN(io.Discard, near, 4<<20)
+	must(t, err)
+	return near, far
+}
+
+func TestSmallWritesToStreamsThatWaitCloseNoConnection(t *testing.T) {
+	pair(t, func(t *testing.T, a, b *node) {
+		var waiting []*Stream
+		for range MaxStreams {
+			near, far := widened(t, a, b)
+			go func() { _ = trickle(far) }()
+			waiting = append(waiting, near)
+		}
+		time.Sleep(time.Minute)
+		for _, near := range waiting {
+			_, err := io.CopyN(io.Discard, near, maxWindow/4)
+			must(t, errors.Join(err, near.Close()))
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestAWriteThatWaitsForMemoryEndsLikeAnyOther(t *testing.T) {
+	for want, end := range map[error]func(a *node, near, far net.Conn) error{
+		os.ErrDeadlineExceeded: func(_ *node, _, far net.Conn) error { return far.SetDeadline(time.Now().Add(time.Millisecond)) },
+		net.ErrClosed:          func(_ *node, _, far net.Conn) error { return far.Close() },
+		ErrAborted:             func(_ *node, near, _ net.Conn) error { return near.Close() },
+		ErrUnreachable:         func(a *node, _, _ net.Conn) error { return a.Close() },
+	} {
+		pair(t, func(t *testing.T, a, b *node) {
+			near, far := widened(t, a, b)
+			failed := make(chan error)
+			go func() { failed <- trickle(far) }()
+			time.Sleep(time.Minute)
+			if far.(*Stream).connection.meter.hasRoom(near.stream.StreamID()) {
+				t.Error("the writer does not wait")
+			}
+			began := time.Now()
+			must(t, end(a, near, far))
+			if err := <-failed; !errors.Is(err, want) || time.Since(began) > 5*meshtest.OneWay {
+				t.Errorf("after %v the Write gave %v, want %v", time.Since(began), err, want)
+			}
+		})
+	}
+}
+
+func TestANodeThatStopsWaitsForItsReadersOrCountsThem(t *testing.T) {
+	for _, delay := range []time.Duration{0, flushWait / 2, 2 * flushWait} {
+		pair(t, func(t *testing.T, a, b *node) {
+			held, _ := a.connect(t, b, "sink") // an open stream is not waited for
+			near, far := a.connect(t, b, "sink")
+			for _, s := range []*Stream{held, near} {
+				_, err := s.Write(make([]byte, 10_000))
+				must(t, err)
+			}
+			must(t, near.Close())
+			read := make(chan error)
+			time.AfterFunc(delay, func() {
+				_, err := io.ReadAll(far)
+				read <- err
+			})
+			began := time.Now()
+			unread := a.Flush()
+			took := time.Since(began)
+			must(t, a.Close())
+			if err := <-read; (err != nil) != (delay > flushWait) || (err != nil) != (unread == 1) || took > min(delay, flushWait)+time.Second {
+				t.Errorf("a reader that began after %v got %v, and Flush gave %d after %v", delay, err, unread, took)
+			}
+		})
+	}
+}
+
+func TestAClosedStreamSaysSoWhateverItSaidBefore(t *testing.T) {
+	pair(t, func(t *testing.T, a, b *node) {
+		for _, end := range []func(*Stream){func(s *Stream) { s.Close() }, func(s *Stream) { s.Abort(nil) }} {
+			near, far := a.connect(t, b, "note")
+			end(far.(*Stream))
+			_, _ = io.ReadAll(near)
+			must(t, near.Close())
+			_, read := near.Read(make([]byte, 1))
+			_, wrote := near.Write(make([]byte, 1))
+			for i, err := range []error{read, wrote, near.SetDeadline(time.Now()), near.SetReadDeadline(time.Now()), near.SetWriteDeadline(time.Now())} {
+				if !errors.Is(err, net.ErrClosed) {
+					t.Errorf("call %d gave %v", i, err)
+				}
+			}
+		}
+	})
+}
+
+func TestAPeerThatNeverTellsIsFollowedInBoundedMemory(t *testing.T) {
+	m := meterOf(new(Host).metered(t.Context()))
+	for id := range quic.StreamID(4 * maxFollowed) {
+		m.opened(id, nil)
+		m.finished(id, 100)
+	}
+	if len(m.written) > maxFollowed {
+		t.Errorf("%d streams are followed", len(m.written))
+	}
+}
+
+func FuzzProgress(f *testing.F) {
+	f.Add([]byte{1, 0, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f})
+	f.Add([]byte{1, 0, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1})
+	f.Add([]byte{1, 0})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m := meterOf(new(Host).metered(t.Context()))
+		m.opened(0, nil)
+		w := m.written[0]
+		w.framed = 100
+		if m.onProgress(data); w.read < 0 || w.read > w.framed {
+			t.Errorf("%d bytes count as read", w.read)
+		}
+	})
+}

@@ -26,7 +26,7 @@ var (
 	ErrBusy = errors.New("the node is busy")
 	// ErrPending means that a block is on this node's disk and spreading, but is not confirmed yet.
 	ErrPending = errors.New("the block is saved and spreading, but not confirmed yet")
-	// ErrUnacknowledged means that a vote or a post was accepted, and no peer was seen to hold it before the wait or the node ended.
+	// ErrUnacknowledged means that a vote, a post or the last bytes of a stream were accepted, and no peer was seen to hold them before the wait or the node ended.
 	// It may have spread all the same. Casting a vote's data again makes a second vote.
 	ErrUnacknowledged = errors.New("no peer has shown that it holds the vote, which may or may not have spread")
 	// ErrUnavailable means that a block exists, and the node is still fetching it.

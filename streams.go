@@ -33,7 +33,8 @@ type PeerAddr = streams.Addr
 type Origin = overlay.Origin
 
 // PeerConn is a stream to another node. Its bytes arrive in order and unchanged, or it fails. It stays open while it
-// is silent, so give it deadlines, and close it. After Close the peer has up to 5 minutes to read what was written.
+// is silent, so give it deadlines, and close it. After Close the peer has up to 5 minutes to read what was written,
+// or 5 s once [Node.Close] is called, which reports it if that was not enough.
 type PeerConn interface {
 	net.Conn
 	// Peer returns the other node's key, which their session has proved.
@@ -109,6 +110,13 @@ func (n *Node) findProviders(ctx context.Context, service string) (keys []Key, e
 	case <-ctx.Done():
 	}
 	return keys, ctx.Err()
+}
+
+func unreadStreams(count int) error {
+	if count == 0 {
+		return nil
+	}
+	return errorOf(ErrUnacknowledged, "%w: %d", streams.ErrUnread, count)
 }
 
 func checkServices(names []string) error {

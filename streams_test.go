@@ -234,3 +234,23 @@ func TestStreamsReachAsFarAsSentries(t *testing.T) {
 	wantDialError(t, stranger, key, "echo", larkcast.ErrUnreachable)
 	wantDialError(t, hidden, stranger.Key(), "echo", larkcast.ErrUnreachable)
 }
+
+func TestClosingANodeDeliversItsClosedStreamsOrSaysSo(t *testing.T) {
+	t.Parallel()
+	for _, reads := range []bool{true, false} {
+		m, read := twoPeers(t), make(chan int, 1)
+		offer(t, m[0], "sink", func(c larkcast.PeerConn) {
+			if time.Sleep(300 * time.Millisecond); !reads {
+				<-t.Context().Done()
+			}
+			got, _ := io.ReadAll(c)
+			read <- len(got)
+		})
+		c := dialPeer(t, m[1], m[0].Key(), "sink")
+		_, err := c.Write(make([]byte, 10_000))
+		nodetest.Must(t, errors.Join(err, c.Close()))
+		if err := m[1].Close(); errors.Is(err, larkcast.ErrUnacknowledged) == reads || reads && <-read != 10_000 {
+			t.Errorf("if it is %v that the peer reads, Close gives %v, or bytes are missing", reads, err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package streams
 
 import (
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -22,6 +23,9 @@ const (
 	// flushWait is how long a node that stops waits for its peers to read, and flushPoll how often it looks.
 	flushWait, flushPoll = 5 * time.Second, 5 * time.Millisecond
 )
+
+// ErrUnread stands for what Flush counts.
+var ErrUnread = errors.New("closed streams that their peers may not have read whole")
 
 // written is one stream's frames, as the peer's meter has them.
 type written struct {

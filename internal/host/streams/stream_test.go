@@ -53,9 +53,9 @@ func TestAConnectionIsNotIdleWhileThePeerHasYetToRead(t *testing.T) {
 func TestNoDeadlineMakesCloseWaitForAWrite(t *testing.T) {
 	pair(t, func(t *testing.T, a, b *node) {
 		near, _ := a.connect(t, b, "deaf")
-		// This is a Write that wakes only after Close has begun and the deadline was cleared.
+		// This is a Write that wakes only after CloseWrite, which Close calls, has begun and the deadline was cleared.
 		near.writing.Lock()
-		go near.Close()
+		go near.CloseWrite() //nolint:errcheck // it never fails
 		for _, err := near.stream.Write(nil); err == nil; {
 			_, err = near.stream.Write(nil)
 		}

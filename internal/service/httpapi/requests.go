@@ -65,22 +65,28 @@ func stopping(r *http.Request, err error) error {
 	return err
 }
 
-// exchange writes while it reads, since a service may answer before it has read all. It closes the stream.
+// exchange writes while it reads, since a service may answer before it has read all. It returns with the answer.
+// The service has until ctx's deadline to read the rest, and the stream is then closed, or aborted if some is left.
 func exchange(ctx context.Context, c larkcast.PeerConn, request []byte, into *answer) error {
 	defer context.AfterFunc(ctx, func() { c.Abort(nil) })()
-	written := make(chan struct{})
+	deadline, _ := ctx.Deadline()
+	_ = c.SetWriteDeadline(deadline) // if it fails, so does the write
+	answered := make(chan struct{})
+	defer close(answered)
 	go func() {
-		defer close(written)
-		if _, err := c.Write(request); err == nil { // otherwise the answer, or its lack, tells why
+		_, err := c.Write(request)
+		if err == nil { // otherwise the answer, or its lack, tells why
 			_ = c.CloseWrite()
 		}
+		if <-answered; err != nil {
+			c.Abort(nil)
+		}
+		c.Close()
 	}()
 	err := into.readFrom(c)
 	if err != nil {
 		c.Abort(err)
 	}
-	err = errors.Join(err, c.Close()) // which ends the write, if the service has answered without reading all
-	<-written
 	return err
 }
 

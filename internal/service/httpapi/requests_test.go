@@ -60,3 +60,26 @@ func TestARequestToAPeerGetsItsWholeAnswerOrAnError(t *testing.T) {
 		c.refused(bad, "", 400, "invalid")
 	}
 }
+
+func TestAnEarlyAnswerComesAtOnceAndItsRequestStillArrivesWhole(t *testing.T) {
+	t.Parallel()
+	m := nodetest.New(t, 2).Members
+	c, peer := newCaller(t, m[0].Start()), m[1].Start()
+	answered, read := make(chan struct{}), make(chan []byte)
+	offer(t, peer, "early", func(c larkcast.PeerConn) {
+		_, _ = c.Write([]byte("thanks"))
+		_ = c.CloseWrite()
+		<-answered
+		request, _ := io.ReadAll(c)
+		read <- request
+	})
+	nodetest.Until(t, "the provider is found", func() bool {
+		return bytes.Contains(c.call("GET /v1/services/early/providers", "", 200), []byte(peer.Key().String()))
+	})
+	request := nodetest.Random(httpapi.MaxPeerRequest)
+	equal(t, string(c.call("POST /v1/peers/"+peer.Key().String()+"/services/early", string(request), 200)), "thanks")
+	close(answered)
+	if got := <-read; !bytes.Equal(got, request) {
+		t.Errorf("the service read %d bytes of %d", len(got), len(request))
+	}
+}

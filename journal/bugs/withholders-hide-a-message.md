@@ -18,6 +18,9 @@ In three runs in virtual time, 42 of 42 deliveries were made each time, where 37
 **Still open for liars.** One that declines a message and says Passing sends the same bytes as a sound peer that has it, so no rule about a link can tell them apart.
 Only trying every subscriber for every message would be sure. [The scout](../topics.md#neighbours-that-look-like-a-quiet-topic) was the attempt, and has the figures.
 
+A scout that moved every 125 ms, among all that a search had found, passed the test's 40 liars in three runs of three. But a quiet node with 16 topics then made 5,070 dials a minute, where 180 are allowed. It was dropped.
+It also only moves the limit. If a poster can try k peers while a message is offered, and n liars act towards it as a sound peer does, it reaches the one sound subscriber with a chance of at most k/(n+1).
+
 ## Test
 
 `TestASubscriberLooksPastDozensThatWithholdAll`, whose case `lie` is expected to fail.

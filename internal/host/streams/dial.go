@@ -20,9 +20,14 @@ import (
 // DialLimit bounds a dial: the lookup, the handshake, and the wait for one of a connection's streams.
 const DialLimit = 10 * time.Second
 
+// A handshake that was refused is tried again at every refusedPause, for refusedWait. The limit may have been used up by
+// other services, or other nodes of the origin. Services that are apart dial again by themselves, and so give way.
+const refusedPause, refusedWait = 100 * time.Millisecond, DialLimit / 2
+
 var (
-	errSilent = fmt.Errorf("%w: it has not answered within %v", ErrUnreachable, DialLimit)
-	errFull   = fmt.Errorf("%w: %d streams to that service have stayed open for %v", ErrPeerBusy, MaxStreams, DialLimit)
+	errRefused = fmt.Errorf("%w: it takes no more handshakes", ErrPeerBusy)
+	errSilent  = fmt.Errorf("%w: it has not answered within %v", ErrUnreachable, DialLimit)
+	errFull    = fmt.Errorf("%w: %d streams to that service have stayed open for %v", ErrPeerBusy, MaxStreams, DialLimit)
 )
 
 type target struct {
@@ -121,7 +126,12 @@ func (h *Host) connect(a *attempt, to target) {
 	defer close(a.done)
 	ctx, cancel := context.WithTimeoutCause(h.life, DialLimit, errSilent)
 	defer cancel()
+	began := time.Now()
 	r, conn, err := h.reachAndShake(ctx, a, to)
+	for errors.Is(err, errRefused) && h.poolOf(to.service) == "" && time.Since(began) < refusedWait {
+		time.Sleep(refusedPause)
+		r, conn, err = h.reachAndShake(ctx, a, to)
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	forget := func() {

@@ -189,8 +189,10 @@ func (h *Host) explain(err error) error {
 		code = uint64(reset.ErrorCode)
 	case h.life.Err() != nil && (isClosed || errors.Is(err, quic.ErrTransportClosed)):
 		return driver.ErrStopped
-	case isClosed && closed.ErrorCode == codeBusy, isBroken && broken.ErrorCode == quic.ConnectionRefused:
+	case isClosed && closed.ErrorCode == codeBusy:
 		code = codeBusy
+	case isBroken && broken.ErrorCode == quic.ConnectionRefused:
+		return errRefused
 	case isBroken && broken.ErrorCode == noProtocol:
 		code = codeNoService
 	case isClosed || isBroken:

@@ -80,8 +80,9 @@ func (l *limits) beginHandshake(origin overlay.Origin, now time.Duration) (end f
 	if a.handshakes == originHandshakes || l.all.handshakes == maxHandshakes || !a.begun.Take(now, 1, originRate, originBurst) {
 		return nil, false
 	}
-	// Half of the places and of the rate are kept for origins that have one at a time, and one a second. So it takes many to fill them.
-	modest := a.handshakes == 0 && a.firsts.Take(now, 1, 1, 1)
+	// Half of the places and of the rate are kept for origins that have one at a time, and one a second.
+	// Where many ask, each gets less, so that together they leave some of that rate.
+	modest := a.handshakes == 0 && a.firsts.Take(now, 1, min(1, 0.4*handshakeRate/float64(len(l.accounts))), 1)
 	if !modest && (l.all.handshakes >= maxHandshakes/2 || !l.further.Take(now, 1, handshakeRate/2, handshakeBurst/2)) ||
 		!l.all.begun.Take(now, 1, handshakeRate, handshakeBurst) {
 		return nil, false

@@ -97,3 +97,11 @@ func TestHundredsOfOriginsLeaveAHandshakeForAnother(t *testing.T) {
 		t.Error("another origin was refused")
 	}
 }
+
+func TestHundredsOfOriginsLeaveSomeOfTheRateOfHandshakes(t *testing.T) {
+	for _, origins := range []overlay.Origin{64, 256} {
+		if !flood(origins, true) {
+			t.Errorf("beside %d origins another was refused", origins)
+		}
+	}
+}

@@ -200,3 +200,18 @@ func TestAnExpectedServiceIsNotAnnouncedOnceItsListenerHasClosed(t *testing.T) {
 		}
 	})
 }
+
+// Topics dial like this when their connections keep ending, or a peer has left them and is still listed.
+func TestARequestGetsThroughThoughTopicsUseUpTheOriginsHandshakes(t *testing.T) {
+	pair(t, func(t *testing.T, a, b *node) {
+		a.config.Apart = "topic"
+		_, err := b.Listen("other")
+		must(t, err)
+		for i := range 4 {
+			for err = nil; !errors.Is(err, ErrPeerBusy); {
+				_, err = a.Dial(t.Context(), b.mesh.Key, "topic")
+			}
+			a.connect(t, b, fmt.Sprint("request", i))
+		}
+	})
+}

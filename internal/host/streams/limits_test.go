@@ -99,9 +99,27 @@ func TestHundredsOfOriginsLeaveAHandshakeForAnother(t *testing.T) {
 }
 
 func TestHundredsOfOriginsLeaveSomeOfTheRateOfHandshakes(t *testing.T) {
-	for _, origins := range []overlay.Origin{64, 256} {
-		if !flood(origins, true) {
-			t.Errorf("beside %d origins another was refused", origins)
+	for _, origins := range []overlay.Origin{64, 256, 1000} {
+		var l limits
+		const step, long = 10 * time.Millisecond, 2 * time.Minute
+		try := func(origin overlay.Origin, now time.Duration) bool {
+			end, ok := l.beginHandshake(origin, now)
+			if ok {
+				end()
+			}
+			return ok
+		}
+		refused := 0
+		for now := time.Duration(0); now < long; now += step {
+			for origin := range min(origins, overlay.Origin(now/step)) { // which join one by one, so that they are not in step
+				try(origin, now)
+			}
+			if now > long/2 && now%(31*step) == 0 && !try(overlay.Origin(now), now) {
+				refused++
+			}
+		}
+		if refused > 0 {
+			t.Errorf("beside %d origins, %d newcomers were refused", origins, refused)
 		}
 	}
 }

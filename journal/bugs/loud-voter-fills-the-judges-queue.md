@@ -14,6 +14,8 @@ All items waited in one queue, in the order of their coming, under one bound.
 
 Signers take turns, and each gets only as much of the queue, and of the memory of verdicts, as it leaves free. The judge of blocks has the same rule for producers.
 
+A tester (a model) then found that quiet voters still lost a quarter with calls of 1.5 s: every item left the queue after waiting 1 s. Each signer now keeps its share of the next calls (`TestAQuietVoterKeepsItsPlaceDuringASlowCall`).
+
 ## Test
 
 `TestALoudVoterKeepsTheJudgeFromNoOther`.

@@ -36,11 +36,12 @@ func (w *turns[T]) take(count int) []request[T] {
 	return batch
 }
 
-// takeOlder removes those that have waited since before a time.
-func (w *turns[T]) takeOlder(than time.Time) (stale []request[T]) {
+// takeOlder removes those that have waited since before a time. It leaves each signer its share of the next so many.
+func (w *turns[T]) takeOlder(than time.Time, next int) (stale []request[T]) {
+	share := next / max(1, len(w.order))
 	w.order = slices.DeleteFunc(w.order, func(signer ident.Key) bool {
 		for w.bySigner[signer] != nil {
-			if !w.bySigner[signer][0].since.Before(than) {
+			if own := w.bySigner[signer]; len(own) <= share || !own[0].since.Before(than) {
 				return false
 			}
 			stale = append(stale, w.pop(signer))

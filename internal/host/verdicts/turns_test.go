@@ -40,3 +40,24 @@ func TestALoudVoterKeepsTheJudgeFromNoOther(t *testing.T) {
 		time.Sleep(time.Minute) // for the calls to end
 	})
 }
+
+// Each call takes longer than a backlog may wait.
+func TestAQuietVoterKeepsItsPlaceDuringASlowCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := New(t.Context(), Config[int, int]{
+			Parallel: 1, LongestPause: time.Second, Signer: func(item int) ident.Key { return ident.Key{byte(min(item, 1))} },
+			Judge: func(_ context.Context, items []int) ([]judge.Verdict, error) {
+				time.Sleep(1500 * time.Millisecond)
+				return make([]judge.Verdict, len(items)), nil
+			},
+		})
+		ask(q, 1, 1000)
+		for began := time.Now(); ask(q, 0, 1)[0] != judge.Accept; time.Sleep(50 * time.Millisecond) {
+			if time.Since(began) > 3100*time.Millisecond {
+				t.Error("the second call has left the quiet voter out")
+				break
+			}
+		}
+		time.Sleep(time.Minute) // for the calls to end
+	})
+}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
-	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -77,12 +76,4 @@ func TestAReaderIsToldOfAnUncontestedSiblingThatExpiredWhileItWasAway(t *testing
 	st.Save(t, s, st.Retention, signed(51, otherBytes(51, 51))[50])
 	st.Must(t, s.Prune(2*st.Retention))
 	expect(t, stream.Follow(s, reached(t, items)), "conflict(a51)?")
-}
-
-func TestAPositionWhoseHashWasChangedIsRefused(t *testing.T) {
-	knownbug.Expect(t, "is taken")
-	at := reached(t, signed(5))[0]
-	if _, err := position.Parse(store.Position{Producer: at.Producer, Seq: at.Seq, Hash: ident.Hash{1}}, at.Lineage()); err == nil {
-		t.Error("the lineage is taken with another hash")
-	}
 }

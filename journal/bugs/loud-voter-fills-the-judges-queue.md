@@ -14,7 +14,7 @@ All items waited in one queue, in the order of their coming, under one bound.
 
 Signers take turns, and each gets only as much of the queue, and of the memory of verdicts, as it leaves free. The judge of blocks has the same rule for producers.
 
-A tester (a model) then found that quiet voters still lost a quarter with calls of 1.5 s: every item left the queue after waiting 1 s. Each signer now keeps its share of the next calls (`TestAQuietVoterKeepsItsPlaceDuringASlowCall`).
+A tester (a model) then found that quiet voters still lost a quarter with calls of 1.5 s: every item left the queue after waiting 1 s. Each signer now keeps its share of the next calls (`TestAQuietVoterKeepsItsPlaceDuringASlowCall`). That alone did not pass: calls had meanwhile been made to begin small, and grew by only one item for a judge whose time does not depend on their size. Their growth now leaves out the quickest call's time. In the tester's run of 30 s the quiet voters still lose 14 to 21%. That is open, and not traced.
 
 ## Test
 

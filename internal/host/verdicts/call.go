@@ -27,6 +27,7 @@ var ErrBehind = errors.New("it does not keep up")
 type Batches struct {
 	limit    float64 // 0 until a call has ended
 	parallel int
+	quickest time.Duration // of the calls that were answered, which a batch of any size may take
 }
 
 // Size returns how many of the items that wait go into the next call.
@@ -38,13 +39,14 @@ func (b *Batches) Size(waiting, parallel int) int {
 func (b *Batches) largest() float64 { return cmp.Or(b.limit, firstBatch) }
 
 // Note takes the outcome of a Call. A timeout halves the batch. An answer lets it grow towards what takes three quarters
-// of the time, and at least by one, since a judge may take as long for one item as for many. Each of the parallel calls
+// of the time beyond the quickest call's, and at least by one, since a judge may take as long for one item as for many. Each of the parallel calls
 // has its share in that, since the first to end may have had the judge to itself.
 func (b *Batches) Note(size int, took time.Duration, err error) {
 	if errors.Is(err, errSilent) {
 		b.limit = min(b.largest(), float64(max(1, size/2)))
 	} else if err == nil {
-		fits := int(min(time.Duration(size)*(Timeout*3/4)/max(took, 1), MaxBatch))
+		b.quickest = min(cmp.Or(b.quickest, took), took)
+		fits := int(min(time.Duration(size)*((Timeout-b.quickest)*3/4)/max(took-b.quickest, 1), MaxBatch))
 		aim := float64(max(size+1, min(fits, 2*size)))
 		grown := min(aim, b.largest()+(aim-float64(size))/float64(max(1, b.parallel)))
 		b.limit = min(max(b.largest(), grown), MaxBatch)

@@ -45,18 +45,28 @@ func TestALoudVoterKeepsTheJudgeFromNoOther(t *testing.T) {
 func TestAQuietVoterKeepsItsPlaceDuringASlowCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := New(t.Context(), Config[int, int]{
-			Parallel: 1, LongestPause: time.Second, Signer: func(item int) ident.Key { return ident.Key{byte(min(item, 1))} },
+			Parallel: 1, LongestPause: time.Second, Signer: func(item int) ident.Key { return ident.Key{byte(max(0, min(item, 1)))} },
 			Judge: func(_ context.Context, items []int) ([]judge.Verdict, error) {
 				time.Sleep(1500 * time.Millisecond)
 				return make([]judge.Verdict, len(items)), nil
 			},
 		})
-		ask(q, 1, 1000)
-		for began := time.Now(); ask(q, 0, 1)[0] != judge.Accept; time.Sleep(50 * time.Millisecond) {
-			if time.Since(began) > 3100*time.Millisecond {
-				t.Error("the second call has left the quiet voter out")
-				break
+		var open []int                                      // the quiet voter's are the negative ones, and are numbered by their tick
+		for tick := 1; tick <= 600 && !t.Failed(); tick++ { // of 100 ms
+			for i := range 10 {
+				open = append(open, 10*tick+i)
 			}
+			open = append(open, -tick)
+			var undecided []int
+			for i, verdict := range q.Ask(open, func(i int) int { return open[i] }, 0) {
+				if age := tick - max(open[i]/10, -open[i]); verdict != judge.Accept && age < 80 {
+					undecided = append(undecided, open[i])
+				} else if verdict != judge.Accept && open[i] < -200 { // once the calls have grown
+					t.Errorf("the quiet voter's vote of tick %d has expired without a verdict", -open[i])
+				}
+			}
+			open = undecided
+			time.Sleep(100 * time.Millisecond)
 		}
 		time.Sleep(time.Minute) // for the calls to end
 	})

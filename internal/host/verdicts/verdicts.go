@@ -173,7 +173,7 @@ func (q *Queue[K, T]) collect(key K, now time.Time) judge.Verdict {
 func (q *Queue[K, T]) sweep(now time.Time) {
 	if now.Sub(q.culled) >= firstPause {
 		q.culled = now
-		if stale := q.waiting.takeOlder(now.Add(-maxWait), q.Parallel*q.batches.largest()); len(stale) > 0 {
+		if stale := q.waiting.takeOlder(now.Add(-maxWait), q.Parallel*int(q.batches.largest())); len(stale) > 0 {
 			q.settle(stale, nil, ErrBehind)
 		}
 	}

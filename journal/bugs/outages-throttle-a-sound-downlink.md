@@ -20,6 +20,12 @@ The limit that grew with use is deleted: [it tripped real guards again](udp-floo
 `TestOutagesAmidBlocksLeaveASoundDownlinkFast` failed without the fix. `TestOnlyABarAfterTheLargestBurstSetsALastingLimit` and `TestAGuardsLimitMakesRoomForTheLoad` hold the two rules.
 The tester's script holds with two outages and with eight.
 
+## A bug in the fix
+
+Its tester (a model) began one outage at the end of a block of 600 KB, and then published 16 MB. That took 13 s, since the limit followed the load too slowly.
+A limit that rests on one silence now ends once it has been full for 5 s. `TestOneOutageMakesNoFarLargerBlockLate` failed without that.
+After two such outages in a row it stays, and so large a block would be late: the node has then seen just what a real guard shows.
+
 ## Options that were not built
 
 | option | why not |

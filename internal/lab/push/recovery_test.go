@@ -174,3 +174,13 @@ func TestOutagesAmidBlocksLeaveASoundDownlinkFast(t *testing.T) {
 		})
 	}
 }
+
+// The outage begins as a small block ends, so the node takes it for a guard against floods.
+func TestOneOutageMakesNoFarLargerBlockLate(t *testing.T) {
+	t.Parallel()
+	l, all := newLAN(t, 7, 1, "duration=21s", "blocks.size=500000", "drain=20s"), 1.0
+	slots := l.Plan.Slots
+	slots[len(slots)-1].Size = 16_000_000
+	l.Plan.Faults = []plan.Fault{{Kind: scenario.Degrade, At: slots[2].At + 35*time.Millisecond, For: 3500 * time.Millisecond, Nodes: []int{l.other}, Link: link.Conditions{Loss: &all}}}
+	l.wantPromisesFrom(t, 0)
+}

@@ -144,8 +144,8 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, wait
 	if carrier.Family() == wire.FamilyLink {
 		return // trains overflow queues on purpose
 	}
-	if e.bursts.add(e.env.Now()-waited, bytes, e.down.rate) && e.table != nil && e.alone(from) {
-		e.DownlinkLimits() // the estimate may be of that peer's uplink, which does not say when it recovers
+	if e.bursts.add(e.env.Now()-waited, bytes, e.down.rate) && e.table != nil && (e.outrun(waited) || e.alone(from)) {
+		e.DownlinkLimits() // the estimate may be of a lone peer's uplink, which does not say when it recovers
 	}
 	full := e.down.full.add(e.env.Now(), bytes, saturated*e.down.rate, fullFor) && e.bursts.worthATrain()
 	if e.underrated.add(e.env.Now(), bytes, gain*e.down.rate, underratedFor) || full {
@@ -154,6 +154,11 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, wait
 	e.heedGuard(e.env.Now()-waited, bytes)
 	e.sampleArrival(from, bytes, e.env.Now()-waited)
 	e.carried(&e.down, bytes*int(1+min(from.Skipped, fullSay)))
+}
+
+// outrun reports whether the latest datagram shows the downlink to be faster than its estimate, and a train can be spared to confirm that.
+func (e *Estimator) outrun(waited time.Duration) bool {
+	return e.bursts.outran == e.env.Now()-waited && e.down.spent.Take(e.env.Now(), 0, trainRate, trainBurst-trainReserve)
 }
 
 // DownlinkLimits is told that data is held back for the estimate of the downlink. Peers keep within that

@@ -25,6 +25,7 @@ type guard struct {
 	rate  float64
 	hold  time.Duration
 	until env.Time
+	full  stretch
 }
 
 // inflow is the bytes a second that have come in about the last burstTime and the last second.
@@ -74,6 +75,12 @@ func (g *guard) trip(now env.Time) {
 // limit follows the load, and does not grow with use: each try of a higher rate would cut the node off again.
 func (g *guard) limit() float64 { return max(g.rate, guardRoom*g.mean, leastLimit) }
 
+// outgrown takes a datagram, and reports whether a limit that rests on one bar has been full for so long that it may make
+// a block late. It is then better to find out whether there is a guard.
+func (g *guard) outgrown(at env.Time, bytes int) bool {
+	return g.hold < lastPause && g.full.add(at, bytes, g.rate, longestBar/2)
+}
+
 // heedGuard takes a datagram, and keeps the downlink within the guard's limit.
 func (e *Estimator) heedGuard(at env.Time, bytes int) {
 	switch now := e.env.Now(); {
@@ -84,6 +91,8 @@ func (e *Estimator) heedGuard(at env.Time, bytes int) {
 			e.Guarded()
 		}
 	case e.down.guarded && e.down.limits(now):
-		e.down.found = e.guard.limit()
+		if e.down.found = e.guard.limit(); e.guard.outgrown(at, bytes) {
+			e.down.until, e.guard.until = now, now
+		}
 	}
 }

@@ -21,3 +21,9 @@ None: cheaper votes are speed work. What is owed is that the loss is counted and
 ## Cost
 
 None.
+
+## What no fix can reach
+
+Later, a backlog [was kept for 19 s](../votes-backlog.md). A node must verify each vote itself, so one that verifies *v* of *r* votes a second falls behind by 1 − *v* / *r* seconds in each second, and any bounded backlog overflows.
+Refusing casts for the slowest node would let anybody stop all voters. `TestANodeThatVerifiesFewerVotesThanAreCastLosesNone` and `TestANodeThatRestartsWithHardlyAnyCPULosesNoVotes` are expected to fail,
+and both check that readers are told of each loss. This does not show that a machine which is only a little short must lose as many as it does.

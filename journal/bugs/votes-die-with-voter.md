@@ -27,3 +27,7 @@ The file is not synced, so a power loss can leave an older number. A sync for ea
 ## Cost
 
 A cast that raises the number waits for one unsynced write, for 20 ms at most. A sentry wakes ten times a second. After a kill the count also takes in votes that had got out unseen.
+
+## Why no count is possible
+
+See [the argument](../votes-limits.md#a-voter-dies-with-its-votes): no survivor can tell such a run from one in which nothing was cast.

@@ -442,3 +442,11 @@ func runLoud(t *testing.T, p *plan.Plan, refuses bool) {
 		t.Errorf("%.4f of the votes were accepted, for %d pairs", votes.Accepted, votes.Pairs)
 	}
 }
+
+// The votes take three quarters of the uplink. See "A bound with a stated depth" in journal/votes-limits.md.
+func TestAVoterThatIsFarFromEveryRelayRefusesNothingThatItsUplinkCarries(t *testing.T) {
+	knownbug.Expect(t, "of the votes were accepted")
+	p, voter := loudPlan(t, "nodes=12", "duration=9s")
+	p.Classes[p.Nodes[voter].Class].AccessMs = 150
+	runLoud(t, p, false)
+}

@@ -1,9 +1,11 @@
 package votes
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -93,4 +95,51 @@ func TestVotesThatAreCastAsTheOnlySentrysJudgeFailsSpread(t *testing.T) {
 	verdict, w.nodes[1].judgeDown = judge.Accept, false
 	w.run(Window)
 	w.expect(w.nodes, taken, 1)
+}
+
+func TestReadersAreToldOfTheVotesThatAWrongClockDrops(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{time.Hour, -time.Hour, 2 * Window, -2 * Window} {
+		w := newWorld(t, 5, 0, func(w *world) { w.nodes[1].Skew = skew })
+		w.run(2 * Window)
+		w.vote(w.nodes[2:], 20, Window)
+		w.run(countingTime)
+		if n := w.nodes[1]; n.missed == 0 || n.missed < n.counted("drop_vote_outside_window") {
+			t.Errorf("a clock that is off by %v dropped %d votes, and readers were told of %d", skew, n.counted("drop_vote_outside_window"), n.missed)
+		}
+	}
+}
+
+// The node verifies 128 votes a second, and 300 are cast.
+func TestANodeThatVerifiesFewerVotesThanAreCastLosesNone(t *testing.T) {
+	knownbug.Expect(t, "were not delivered")
+	w := newWorld(t, 4, 0)
+	n := w.nodes[3]
+	n.takes = map[env.Work]time.Duration{env.VerifyVotes: maxBatch * time.Second / 128}
+	cast, _ := w.votePatiently(w.nodes[:1], 300, retention)
+	w.run(2 * retention)
+	n.expectToldAndDelivered(cast)
+}
+
+// Its peers have forgotten the votes before it has had the three turns that a poll, a want and their answers take.
+func TestANodeThatRestartsWithHardlyAnyCPULosesNoVotes(t *testing.T) {
+	knownbug.Expect(t, "were not delivered")
+	w := newWorld(t, 4, 0)
+	n, _ := slowStart(w, 1)
+	n.reaches = func(*node) bool { return false } // it has no sessions yet
+	cast := w.vote(w.nodes[:1], 20, 2*Window)[100:]
+	n.reaches = nil
+	n.lag(retention / 2)
+	w.run(2 * retention)
+	n.late = 0
+	w.run(retention)
+	n.expectToldAndDelivered(cast)
+}
+
+func (n *node) expectToldAndDelivered(cast []string) {
+	n.w.t.Helper()
+	if lost := slices.DeleteFunc(slices.Clone(cast), func(data string) bool { return n.got[data] > 0 }); n.missed < len(lost) {
+		n.w.t.Fatalf("readers were told of %d of %d lost votes", n.missed, len(lost))
+	}
+	n.w.expect([]*node{n}, cast, 1)
 }

@@ -116,6 +116,7 @@ func TestThePromisesHoldAgainTenSecondsAfterALinkFaultEnds(t *testing.T) {
 		"disorder":     {link.Conditions{Reorder: third, Duplicate: third}, 6 * time.Second, 29 * time.Second},
 		"uplink":       {link.Conditions{UpMbit: 1}, 6 * time.Second, 29 * time.Second},
 		"long uplink":  {link.Conditions{UpMbit: 2}, 6 * time.Second, 2 * time.Minute},
+		"both ways":    {link.Conditions{UpMbit: 1, DownMbit: 1, Loss: &third}, 6 * time.Second, 29 * time.Second},
 		"downlink":     {link.Conditions{DownMbit: 2}, 6 * time.Second, 29 * time.Second},
 	} {
 		for seed := range 4 {
@@ -183,4 +184,19 @@ func TestOneOutageMakesNoFarLargerBlockLate(t *testing.T) {
 	slots[len(slots)-1].Size = 16_000_000
 	l.Plan.Faults = []plan.Fault{{Kind: scenario.Degrade, At: slots[2].At + 35*time.Millisecond, For: 3500 * time.Millisecond, Nodes: []int{l.other}, Link: link.Conditions{Loss: &all}}}
 	l.wantPromisesFrom(t, 0)
+}
+
+func TestThePromisesHoldAgainTenSecondsAfterACutEnds(t *testing.T) {
+	const end = 40 * time.Second
+	for _, oneWay := range []bool{false, true} {
+		for side := 1; side <= 3; side++ {
+			t.Run(fmt.Sprint("oneWay=", oneWay, ",side=", side), func(t *testing.T) {
+				t.Parallel()
+				l := newLAN(t, 4, side, fmt.Sprint("duration=", end+2*promised))
+				nodes := []int{l.other, (l.other + 1) % 4, l.producer}[:side]
+				l.Plan.Faults = []plan.Fault{{Kind: scenario.Partition, At: time.Second, For: end - time.Second, Nodes: nodes, OneWay: oneWay}}
+				l.wantPromisesFrom(t, end+promised)
+			})
+		}
+	}
 }

@@ -24,7 +24,6 @@ In a small network a deserted node sends its two Hellos a round to up to eight m
 
 ## Other options, and what is left
 
-Two related faults are open, each with a test that is expected to fail. No fix was built for either.
+[One related fault](joiners-whose-only-peer-dies.md) has since been fixed. Another is open, and its test is expected to fail.
 
-- `TestJoinersWhoseOnlyPeerDiesAtOnceFindEachOther`: nobody is referred before its dial-back check ends. Referring earlier would narrow the window of 1.2 s, and cannot close it.
-- `TestTwoNodesThatArePartedFromALargeNetworkFindEachOther`: neither has the other's address. Every node would have to know all.
+`TestTwoNodesThatArePartedFromALargeNetworkFindEachOther`: neither has the other's address. Every node would have to know all.

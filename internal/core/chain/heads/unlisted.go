@@ -123,10 +123,10 @@ func (tb *Table) AnyUnlisted() bool { return len(tb.unlisted) > 0 }
 // Reported is AnyUnlisted for one name.
 func (tb *Table) Reported(name wire.Producer) bool { return tb.unlisted.find(name) != nil }
 
-// LikelyUnlisted returns the unlisted producers of which over a third of the peers hold blocks.
-func (tb *Table) LikelyUnlisted() (likely []Lag) {
+// LikelyUnlisted returns the unlisted producers of which a share of the peers hold blocks.
+func (tb *Table) LikelyUnlisted(enough Share) (likely []Lag) {
 	for _, s := range tb.unlisted { // whether or not they have held its block for long
-		if local.OverAThird(local.Count(s.reports, func(r report) bool { return r.row.HasSay() }), tb.Count((*Row).HasSay)) {
+		if enough(local.Count(s.reports, func(r report) bool { return r.row.HasSay() }), tb.Count((*Row).HasSay)) {
 			likely = append(likely, Lag{Producer: s.key})
 		}
 	}

@@ -92,27 +92,32 @@ func (tr *Tracker) Alarm() {
 		return
 	}
 	tr.alarmed = now
-	if urgent || tr.closeCall() {
+	switch likely := tr.likelyBehind(local.OverAThird); {
+	case likely && !tr.likelyBehind(overTwoThirds): // a sample could fall on either side of half
+		tr.heads.PollMore(max(census, len(tr.node.Contacts())), local.TickEvery/4)
+	case likely || urgent:
 		tr.heads.PollMore(census, local.TickEvery/4)
-	} else {
+	default:
 		tr.heads.PollMore(local.Panel, local.TickEvery/2)
 	}
 	tr.node.ReviewWithin(local.ReviewEvery)
 }
 
-// closeCall reports whether a ready node may be behind by the answers that it lacks, or that it will have in a moment:
-// some peer has long held a block that it lacks, and over a third are ahead of it. For an unlisted producer that third
+func overTwoThirds(holders, respondents int) bool { return 3*holders > 2*respondents }
+
+// likelyBehind reports whether a ready node may be behind by the answers that it lacks, or that it will have in a moment:
+// some peer has long held a block that it lacks, and a share are ahead of it. For an unlisted producer that share
 // is enough: the age of its block is unknown, and a sample may miss the first peers that have held it for long.
-func (tr *Tracker) closeCall() bool {
+func (tr *Tracker) likelyBehind(share heads.Share) bool {
 	if tr.lapse != "" {
 		return false
 	}
 	var likely []heads.Lag
 	if tr.suspected != env.Never {
 		ahead := func(l *logs.Log, cl *heads.Claim) bool { return cl.Through > l.Through || tr.heads.Overdue(l, cl) }
-		likely, _ = tr.heads.Lags(local.OverAThird, (*heads.Row).HasSay, ahead)
+		likely, _ = tr.heads.Lags(share, (*heads.Row).HasSay, ahead)
 	}
-	return tr.disabling(append(likely, tr.heads.LikelyUnlisted()...))
+	return tr.disabling(append(likely, tr.heads.LikelyUnlisted(share)...))
 }
 
 // lacksOldBlock reports whether a block on offer is old enough for peers to have held it for SettleTime. That of
@@ -170,10 +175,7 @@ func (tr *Tracker) reviewLapse() {
 	}
 	// With no current answer nothing shows as lagging, so silence ends a lapse only if the peers may be down and nothing is amiss.
 	current := answered || !tr.hasSeveralPeers() && tr.wants.Len() == 0 && !suspected
-	// Answers from before a producer was listed have no claims on it.
-	if tr.listed != 0 && now-tr.listed < local.FreshFor {
-		current = tr.heads.Count(func(row *heads.Row) bool { return row.Answers(now) && row.AsOf >= tr.listed }) > 0
-	}
+	current = current && !tr.listsUnanswered()
 	var lapse Reason
 	switch {
 	case tr.saver.Backlogged() && tr.lapse != "", tr.saver.CannotSave():
@@ -195,6 +197,12 @@ func (tr *Tracker) reviewLapse() {
 		tr.node.Env.Log.Info("the node is ready again")
 	}
 	tr.lapse = lapse
+}
+
+// listsUnanswered reports whether the lists have just changed, and no peer has answered since. Earlier answers show no lag on a key that came or went.
+func (tr *Tracker) listsUnanswered() bool {
+	now := tr.node.Now()
+	return tr.listed != 0 && now-tr.listed < local.FreshFor && tr.heads.Count(func(r *heads.Row) bool { return r.Answers(now) && r.AsOf >= tr.listed }) == 0
 }
 
 // RecallActivity notes when the latest block of a new log was published.

@@ -521,7 +521,8 @@ func (tr *Tracker) endStart() {
 	} else if s.spared.log != nil {
 		tr.node.Env.Log.Warn("the node does not wait for the large backlog of one producer", "producer", s.spared.log.Key)
 	}
-	if s.forced && tr.provenBehind() || !s.forced && !tr.keepsUp() {
+	outdated := tr.listsUnanswered() && tr.heads.Count((*heads.Row).HasSay) > 0
+	if s.forced && tr.provenBehind() || !s.forced && (outdated || !tr.keepsUp()) {
 		tr.lapse = Behind
 	} else {
 		tr.node.Env.Log.Info("the node is ready", "after", (tr.node.Now() - s.since).Round(time.Millisecond), "forced", s.forced)

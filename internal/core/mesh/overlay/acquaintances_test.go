@@ -92,7 +92,6 @@ func TestPunchableNodesCrowdOutNoDialableAcquaintance(t *testing.T) {
 }
 
 func TestJoinersWhoseOnlyPeerDiesAtOnceFindEachOther(t *testing.T) {
-	knownbug.Expect(t, "they never met")
 	n := newNet(t)
 	n.found(1)
 	n.run(time.Second)

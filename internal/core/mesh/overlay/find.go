@@ -42,6 +42,8 @@ type finderHost interface {
 	onReferralFailed(netip.AddrPort)
 	// missing answers a Find for the nodes that this one has lost touch with.
 	missing(asker *contact, limit int) []wire.Contact
+	// onlySeed reports whether the node has no bootstrap address but its own.
+	onlySeed() bool
 	// replan is called when a dial for the table has ended.
 	replan()
 }
@@ -78,6 +80,11 @@ func newFinder(s shared, asker *ask.Asker, live *liveness, wait *headStart, host
 
 // referable reports whether the contact may be named to others.
 func (c *contact) referable() bool { return c.dialable() && !c.Suspect() }
+
+// newcomer reports whether the contact may have yet to find out that it is dialable.
+func (c *contact) newcomer(now env.Time) bool {
+	return c.introduced && !c.flags.Has(wire.Private|wire.Punchable) && !c.Suspect() && now-c.opened < testedWithin
+}
 
 // ask sends a Find. It calls done once, later, with contacts that fit the question.
 // Their round trips are then upper bounds from this node.
@@ -206,6 +213,11 @@ func (f *finder) found(from *contact, m *wire.Find) []wire.Contact {
 		return f.host.missing(from, int(m.Limit))
 	case wire.Closest:
 		chosen = f.roster.closest(m.Target, int(m.Depth), int(m.Limit), eligible)
+		if len(chosen) == 0 && m.Depth == 0 && f.host.onlySeed() { // the asker would otherwise depend on this node alone
+			chosen = f.roster.closest(m.Target, 0, min(int(m.Limit), fewPeers), func(c *contact) bool {
+				return c != from && c.newcomer(f.env.Now()) && meaningful(c.Addr, from.Addr)
+			})
+		}
 	case wire.Punchables: // a member learns only of those around itself
 		chosen = f.roster.closest(from.ID.Top(), int(m.Depth), min(int(m.Limit), wire.GroupSize), func(c *contact) bool {
 			return from.chosen && c != from && c.chosen && c.punchable() && !c.silent() && usable(c.Addr, from.Addr)

@@ -137,6 +137,10 @@ func (o *Overlay) lookAround() bool {
 	return true
 }
 
+func (o *Overlay) onlySeed() bool {
+	return !slices.ContainsFunc(o.dialer.seeds, func(s *seed) bool { return !s.self })
+}
+
 // settle ends joining when the neighbours are met and each cell has a contact or was searched in vain.
 func (o *Overlay) settle() {
 	j, now := &o.join, o.env.Now()
@@ -154,8 +158,7 @@ func (o *Overlay) settle() {
 			o.table.timer.Active() && len(o.table.items) == 0 || slices.ContainsFunc(o.cells.all, unfinished)
 		j.settled = !busy || now-j.locatedAt >= settleWithin
 	default:
-		onlySeed := !slices.ContainsFunc(o.dialer.seeds, func(s *seed) bool { return !s.self })
-		j.settled = onlySeed && (len(o.dialer.lost) == 0 || now-j.started >= settleWithin)
+		j.settled = o.onlySeed() && (len(o.dialer.lost) == 0 || now-j.started >= settleWithin)
 	}
 	if j.settled {
 		o.tellKeepers()

@@ -1,0 +1,58 @@
+package chain_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+)
+
+func TestANewNetworkWhoseNameHasADeadIPv4AddressGetsReady(t *testing.T) {
+	knownbug.Expect(t, "it needs its operator")
+	w := idleWorld(t, 2, 1)
+	dead := netip.MustParseAddrPort("127.0.0.1:0")
+	for _, n := range w.nodes {
+		n.bootstrap = []chain.BootstrapName{{Others: []netip.AddrPort{w.nodes[0].address(), dead}}}
+		n.start()
+	}
+	if !w.clock.RunUntil(time.Minute, w.nodes[0].Ready) {
+		t.Error("it needs its operator")
+	}
+}
+
+func TestVisitorsThatStayedForMinutesKeepNoRestartUnready(t *testing.T) {
+	knownbug.Expect(t, "it needs its operator")
+	w := idleWorld(t, 11, 1)
+	members, visitors := w.nodes[:5], w.nodes[5:]
+	for _, group := range [][]*node{members, visitors} {
+		for _, n := range group {
+			n.start()
+		}
+		w.run(3 * time.Minute)
+	}
+	for _, n := range visitors {
+		n.kill()
+	}
+	members[4].restart(nil)
+	if !w.clock.RunUntil(time.Minute, members[4].Ready) {
+		t.Error("it needs its operator")
+	}
+}
+
+func TestARestoredFirstNodeThatNobodyCallsIsNotReady(t *testing.T) {
+	knownbug.Expect(t, "ready without")
+	w := idleWorld(t, 2, 1)
+	w.network.Confirmations = 0
+	w.seedListed, w.forgetful = true, true
+	first := w.nodes[0]
+	first.timeToReady(nil)
+	backup := first.disk.Clone()
+	w.nodes[1].timeToReady(nil)
+	w.spread(first.publish(100))
+	w.isolate(first.index)
+	if first.restart(backup); w.clock.RunUntil(time.Minute, first.Ready) {
+		t.Error("it is ready without its block")
+	}
+}

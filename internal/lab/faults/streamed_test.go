@@ -1,8 +1,8 @@
 package faults_test
 
 import (
+	"fmt"
 	"maps"
-	"strconv"
 	"testing"
 	"time"
 
@@ -27,11 +27,14 @@ func init() {
 // The first block comes too soon after the start to have hints.
 func TestLargeStreamedBlocksDoNotMakeAPlainOneLate(t *testing.T) {
 	onlyIfLong(t)
-	someFail(t, []string{"1", "2", "3", "4"}, isSlow, func(t *testing.T, seed string) []check.Violation {
-		s := must(scenario.Load("../../../scenarios/streamed.toml"))
-		s.Seed, s.Nodes, s.Votes.Rate = must(strconv.ParseUint(seed, 10, 64)), 300, 0
-		s.Blocks.Size = scenario.Sizes{Min: 12_000_000, Max: 12_000_000}
-		s.Warmup.Duration, s.Duration.Duration = 6*time.Second, 15*time.Second
-		return counted(run(t, &faults.Trial{Plan: must(plan.New(s))}))
-	})
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(1+seed), func(t *testing.T) {
+			t.Parallel()
+			s := must(scenario.Load("../../../scenarios/streamed.toml"))
+			s.Seed, s.Nodes, s.Votes.Rate = 1+seed, 300, 0
+			s.Blocks.Size = scenario.Sizes{Min: 12_000_000, Max: 12_000_000}
+			s.Warmup.Duration, s.Duration.Duration = 6*time.Second, 15*time.Second
+			keeps(t, run(t, &faults.Trial{Plan: must(plan.New(s))}), check.Promises)
+		})
+	}
 }

@@ -28,3 +28,19 @@ func TestFastRelaysThatAreCutOffJustBeforeABlockKeepItsMean(t *testing.T) {
 		})
 	}
 }
+
+// The few relays push into sessions that have just ended, and must then send the same bytes again on request.
+func TestABlockKeepsItsMeanAsMostNodesRestart(t *testing.T) {
+	for _, seed := range []uint64{18, 24, 47, 232} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := reference(15, 4*time.Second)
+			s.Seed, s.Blocks.Producers, s.Blocks.Size = seed, 1, scenario.Sizes{Min: 64_000, Max: 64_000}
+			p := must(plan.New(s))
+			last := p.Slots[len(p.Slots)-1].At
+			restarted := p.Select(func(n *plan.Node) bool { return !n.Producer && n != &p.Nodes[p.Bootstrap()[0]] })[1:]
+			p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: last - time.Second, For: time.Second, Nodes: restarted})
+			keeps(t, run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}), 4)
+		})
+	}
+}

@@ -1,0 +1,63 @@
+package faults_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/lab/sim"
+)
+
+// In these runs the bytes or the cycles do not fit in the time. journal/bugs/late-for-want-of-capacity.md has the sums.
+
+// The blocks are 15% over the mean of the chain, whose sizes are random.
+func TestANodeOnDSLThatRestartsOnTheFastChainIsInTime(t *testing.T) {
+	onlyIfLong(t)
+	t.Parallel()
+	knownbug.Expect(t, `on "dsl" lacked block`)
+	s := must(scenario.Load("../../../scenarios/fast-chain.toml"))
+	s.Nodes, s.Churn.PerHour, s.Blocks.Producers, s.Blocks.Size = 12, 0, 2, scenario.Sizes{Min: 1_150_000, Max: 1_150_000}
+	s.Warmup.Duration, s.Duration.Duration = 0, 19*time.Second
+	p := must(plan.New(s))
+	node := addJoiner(p, "dsl", 0)
+	p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: 2 * time.Second, For: 5 * time.Second, Nodes: []int{node}})
+	keeps(t, run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}), 2)
+}
+
+func TestNodesThatShareASlowMachineAreInTimeAfterItsRestart(t *testing.T) {
+	onlyIfLong(t)
+	t.Parallel()
+	knownbug.Expect(t, "in reach")
+	p := must(plan.New(reference(40, 42*time.Second)))
+	p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: time.Second, For: 30 * time.Second, Nodes: p.Initial()[20:]})
+	machines := sim.Machines{PerMachine: 20, SlowEvery: 2, Slowdown: 3}
+	keeps(t, run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1, Machines: machines}}), 2)
+}
+
+// The chain takes 4 Mbit/s. To keep up, a node must save one block for each that is published. After an absence of 59
+// minutes, it must save two missed blocks besides for every three, or the last ones expire first.
+func TestASlowLinkCarriesAllThatItsNodeIsOwed(t *testing.T) {
+	const joins, ends = time.Minute, 2 * time.Minute
+	for name, c := range map[string]struct{ mbit, needed float64 }{"live blocks": {3, 1}, "an hour's absence": {6, 5.0 / 3}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.Expect(t, "for each that was published")
+			s := reference(4, ends)
+			p := must(plan.New(s))
+			p.Classes = append(p.Classes, scenario.Link{Name: "slow", UpMbit: 10, DownMbit: c.mbit, QueueMs: 200, LossBurst: 1, MTU: 1500})
+			node := addJoiner(p, "slow", joins)
+			var saved time.Duration
+			for _, save := range run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}).Record.Nodes[node].Saves {
+				if save.At <= ends {
+					saved += s.Blocks.Interval.Duration
+				}
+			}
+			if pace := saved.Seconds() / (ends - joins).Seconds(); pace < c.needed {
+				t.Errorf("it saved %.2f blocks for each that was published, and needs %.2f", pace, c.needed)
+			}
+		})
+	}
+}

@@ -6,8 +6,11 @@
 
 **Cause.** A stripe that was discarded from the queue was refunded whole, since a stripe used to leave in one turn. To a slow peer it now leaves in several.
 
-**Fix.** Only a stripe whose turn never came is refunded. The pull's budget had that rule already, and nothing else refunds a run.
+**Fix.** The uplink says which messages it has discarded, and only those are refunded. The pull refunds only answers that never began.
 
-**Test.** `TestAStripeOfWhichAPartHasLeftCountsInTheBound`.
+**Test.** `TestWhatHasLeftOfADiscardedRunCountsInTheBound`.
 
-**Cost.** The unsent part of such a stripe counts too.
+**Failed attempt.** I first refunded nothing once a stripe's turn had come. But a full flow can still hold it back then, so a producer with capped flows counted much that never left.
+Its median in `flow-caps` rose by up to 0.3 s, and `TestAProducerWhoseFlowsAreCappedFillsThemAll` failed.
+
+**Cost.** None was seen.

@@ -1,6 +1,7 @@
 package striped
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -221,30 +222,19 @@ func TestAFirstAndAResumedPushTogetherStayWithinTheBound(t *testing.T) {
 	}
 }
 
-// oneTurn is an uplink that gives each run a turn or none, and then discards it.
-type oneTurn struct {
-	uplink.Sender
-	given bool
-}
-
-func (u oneTurn) Queue(r uplink.Run) bool {
-	if u.given {
-		r.Wanted()
-	}
-	r.Left(false)
-	return true
-}
-
-func TestAStripeOfWhichAPartHasLeftCountsInTheBound(t *testing.T) {
-	for _, begun := range []bool{false, true} {
-		r, b := newRig(4, 0), newSample(0, 200_000, 3)
-		r.hand(b, 0)
-		f := r.flights[b.Ref()]
-		before := f.spent
-		f.Uplink, f.bound = oneTurn{r.link, begun}, before+int(b.Size)
-		queued := f.push(uplink.Run{To: r.Contacts[1], Messages: b.shreds(1), Wanted: func() bool { return true }})
-		if !queued || (f.spent > before) != begun {
-			t.Errorf("begun %v, it counts as %d bytes", begun, f.spent-before)
+// To a slow peer a single stripe takes several turns.
+func TestWhatHasLeftOfADiscardedRunCountsInTheBound(t *testing.T) {
+	r, b := newRig(4, 0), newSample(0, 1_500_000, 3)
+	r.hear(r.Contacts[0], b.manifest(0, wire.Leaf))
+	f, left := r.flights[b.Ref()], 0
+	r.onSend = func(_ *peer.Peer, m wire.Message) {
+		if m.Type() == wire.TypeShred {
+			left += uplink.WireSize(m)
 		}
+	}
+	f.bound = int(b.Size)
+	f.push(uplink.Run{To: r.Contacts[1], Messages: slices.Concat(b.shreds(1), b.shreds(2), b.shreds(3)), Wanted: func() bool { return left == 0 }})
+	if r.run(100 * time.Millisecond); left == 0 || f.spent != left {
+		t.Errorf("%d bytes have left, and %d count", left, f.spent)
 	}
 }

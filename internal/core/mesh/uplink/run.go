@@ -29,13 +29,15 @@ type Run struct {
 	Wanted func() bool
 	// Left, if set, is called when the last message has left, or with false if it never will.
 	Left func(sent bool)
+	// Discarded, if set, is told before that which messages never will. A run may end between two of its turns.
+	Discarded func([]wire.Message)
 }
 
 // Sender is the uplink, as the rest of the core uses it.
 type Sender interface {
 	// Send queues one message. It counts a drop and returns false if the class's queue is full.
 	Send(to *peer.Peer, class wire.Class, m wire.Message) bool
-	// Queue is Send for a run. When it returns false, neither of the run's functions is called.
+	// Queue is Send for a run. When it returns false, none of the run's functions is called.
 	Queue(Run) bool
 	// Withdraw discards the Live runs of a block, spare or not. A run that is merely unwanted keeps its memory until
 	// its turn, and on a busy link a spare one never has a turn.

@@ -86,7 +86,7 @@ func TestARelayThatSeemedAloneGoesOnAsSoonAsEnoughOthersShow(t *testing.T) {
 	if r.run(100 * time.Millisecond); pushed() == all {
 		t.Fatal("three relays would push to 50 members")
 	}
-	for _, relay := range r.Contacts[2:6] {
+	for _, relay := range r.Contacts[2 : len(r.Contacts)/3] {
 		r.hear(relay, b.manifest(stripes, wire.Leaf))
 	}
 	if r.run(200 * time.Millisecond); pushed() != all {

@@ -24,7 +24,7 @@ func TestReplaysOfABlockThatNeverArrivesWholeStayWithinTheBound(t *testing.T) {
 	}
 	for range 20 {
 		for _, p := range r.Contacts {
-			r.hear(p)
+			r.hear(p, b.manifest(8, wire.Leaf)) // or the relay would take itself for cut off, and stop short of its bound
 		}
 		for stripe := range 8 {
 			handoff := b.manifest(stripe, 0)

@@ -73,7 +73,7 @@ func (s *strategy) shed(f *flight) {
 	f.parts = held.Emptied(s.Env, s.Suite.Buffer(f.header))
 	for _, d := range f.inOrder {
 		d.served = d.served || d.covered != uncovered && 2*d.sent.Count() > held.Whole(d.number).Count()
-		d.stripe, d.leaf, d.handoffs, d.paced = f.parts.Open(d.number), nil, nil, nil
+		d.stripe, d.leaf, d.handoffs, d.reached = f.parts.Open(d.number), nil, nil, nil
 	}
 	s.bytes, f.room = s.bytes-f.room, 0
 	held.Release()

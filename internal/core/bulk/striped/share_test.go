@@ -107,3 +107,31 @@ func TestAPushThatSlowUplinksDrawOutStaysWide(t *testing.T) {
 		}
 	}
 }
+
+// Each stripe's last shred comes after the relay has passed on the others, or held them back.
+func TestAStragglerGoesOnlyWhereItsManifestHas(t *testing.T) {
+	r, b := newRig(50, 0), newSample(0, 200_000, 3)
+	type leaf struct {
+		to     *peer.Peer
+		stripe int
+	}
+	proven := map[leaf]bool{}
+	r.onSend = func(to *peer.Peer, m wire.Message) {
+		switch m := m.(type) {
+		case *wire.Manifest:
+			proven[leaf{to, int(m.Proof.Stripe)}] = true
+		case *wire.Shred:
+			if !proven[leaf{to, b.Layout().StripeOf(int(m.Index))}] {
+				t.Fatalf("shred %d left without its manifest", m.Index)
+			}
+		}
+	}
+	for stripe := range 6 {
+		handoff, shreds := b.manifest(stripe, 0), b.shreds(stripe)
+		handoff.Redirects, handoff.Shreds = maxBoundRedirects, 0xffff
+		r.hear(r.Contacts[0], append([]wire.Message{handoff}, shreds[:len(shreds)-1]...)...)
+		r.run(30 * time.Millisecond)
+		r.hear(r.Contacts[0], shreds[len(shreds)-1])
+		r.run(30 * time.Millisecond)
+	}
+}

@@ -45,7 +45,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [receipts](receipts.md) † | one version of a number, a producer's own header, and naming a lost block |
 | [guard](guard.md) | a record beside the key, so that it never signs a number twice |
 | [checkpoints](checkpoints.md) | believing a checkpoint only once a header bears it out |
-| [changes-of-producers](changes-of-producers.md) | catching up across changes of the lists, and final ends |
+| [changes-of-producers](changes-of-producers.md) | catching up across changes of the lists |
 | [removed-producers](removed-producers.md) | where a removed producer's history ends |
 | [rejected-and-unknown-versions](rejected-and-unknown-versions.md) | passing a rejected block; reading a version beyond the cap |
 | [expired-blocks](expired-blocks.md) | leases for streams below the base: turns, read-ahead and room |

@@ -7,6 +7,6 @@ The same follows a stop of the whole network for three hours, since retention le
 
 `forgetDeparted` unlists the key by the wall clock. A holder that is never asked never fails, so `nobodySupplies` makes no gap. In the simulator one comes after six minutes.
 
-**Fix.** No key is forgotten, and the timer is gone. A final end does what forgetting was for.
+**Fix.** No key is forgotten, and the timer is gone. A jury does what forgetting was for.
 
-**Tests.** `TestADeletedKeyStaysAFormerOne` fails without it. `TestAForgottenKeysReaderGetsItsBlocks` shows that an archive serves a key whose end is final. Costs and other options are in [the decision](../changes-of-producers.md).
+**Tests.** `TestADeletedKeyStaysAFormerOne` fails without it. `TestAForgottenKeysReaderGetsItsBlocks` shows that an archive serves a key long after its removal. Costs and other options are in [the decision](../changes-of-producers.md).

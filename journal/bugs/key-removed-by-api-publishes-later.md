@@ -6,6 +6,6 @@ With six accomplices against four nodes, all saved five new blocks, five hours a
 
 Such a key stays a former one for good, and most peers decide its end with no deadline. To forget it would bring [another bug](forgotten-key-hangs-its-reader.md).
 
-**Fix.** After the hour, peers that still list the key have no say. That alone passes the case, but a thief need only remove the key on his nodes too. So after 90 minutes the end becomes final.
+**Fix.** After the hour, peers that still list the key have no say. That alone passes the case, but a thief need only remove the key on his nodes too. So they also need a third of the peers that the node knew at the removal.
 
-**Tests.** `TestMostPeersCannotExtendARemovedKeyAfterItsHour` and `TestAnEndStaysFinalThoughMostPeersSayThatTheyHaveRemovedTheKeyToo`. Costs and other options are in [the decision](../changes-of-producers.md).
+**Tests.** `TestMostPeersCannotExtendARemovedKeyAfterItsHour` and `TestNewcomersCannotExtendARemovedKeyThoughTheyAreMostPeers`. Costs and other options are in [the decision](../changes-of-producers.md).

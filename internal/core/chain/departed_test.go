@@ -47,7 +47,7 @@ func TestMostPeersCannotExtendARemovedKeyAfterItsHour(t *testing.T) {
 	}
 }
 
-func TestAnEndStaysFinalThoughMostPeersSayThatTheyHaveRemovedTheKeyToo(t *testing.T) {
+func TestNewcomersCannotExtendARemovedKeyThoughTheyAreMostPeers(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		blocks  int
@@ -59,7 +59,7 @@ func TestAnEndStaysFinalThoughMostPeersSayThatTheyHaveRemovedTheKeyToo(t *testin
 		if w.run(window + grace + 2*time.Minute); c.restart {
 			w.nodes[9].restart(nil)
 		}
-		for _, h := range w.conspire(w.nodes[0], w.nodes[:6]) {
+		for _, h := range w.conspire(w.nodes[0]) {
 			if w.nodes[9].holds(h) || !w.nodes[9].Ready() {
 				t.Errorf("%+v: the node has taken block %d, or waits for it", c, h.Seq)
 			}
@@ -80,7 +80,7 @@ func TestANodeThatRemovesAKeyLongBeforeTheOthersGetsAllThatTheyConfirm(t *testin
 	w.until(time.Minute, "it has the last block", func() bool { return w.nodes[6].holds(last) })
 }
 
-func TestAnEndDoesNotBecomeFinalOnANodeThatIsAlone(t *testing.T) {
+func TestANodeThatWasAloneForLongGetsARemovedKeysLastBlock(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 6, 1)
 	w.history(1, 1, 100)
@@ -115,16 +115,15 @@ func missedTenure(t *testing.T) (w *world, away *node, missed *block.Header) {
 	return w, away, missed
 }
 
-func TestAFinalEndOpensWhenTheApplicationNamesTheKey(t *testing.T) {
+func TestANodeThatMissesAKeysReturnGetsItsBlocks(t *testing.T) {
 	t.Parallel()
 	w, away, missed := missedTenure(t)
 	away.restart(nil)
 	w.ready(away)
-	w.setNetwork([]*node{away}, func(n *network.Network) { n.Recalled = n.Former })
 	w.spread(missed)
 }
 
-func TestExpiredBlocksBeyondAFinalEndAreAGap(t *testing.T) {
+func TestTheExpiredBlocksOfAMissedReturnAreAGap(t *testing.T) {
 	t.Parallel()
 	w, away, missed := missedTenure(t)
 	w.run(2 * window)
@@ -155,7 +154,7 @@ func TestAllThatAMinorityConfirmedBeforeAChangeOfProducersSpreadsOnTightDisks(t 
 	}
 }
 
-// No rule can refuse it and still take an honest archive's: see journal/changes-of-producers.md.
+// See journal/changes-of-producers.md.
 func TestAStreamGetsNoForgedVersionOfARemovedKeysExpiredBlock(t *testing.T) {
 	knownbug.Expect(t, "has the forged block")
 	w := newWorld(t, 5, 1)
@@ -174,7 +173,7 @@ func TestAStreamGetsNoForgedVersionOfARemovedKeysExpiredBlock(t *testing.T) {
 	}
 }
 
-// Likewise.
+// No rule can take it, and refuse a thief's: see journal/changes-of-producers.md.
 func TestABlockWhoseHoldersAreStoppedForLongAfterItsKeysRemovalSpreads(t *testing.T) {
 	knownbug.Expect(t, "lacks the confirmed block")
 	w, last := partedWorld(t, 12, 1)
@@ -189,5 +188,56 @@ func TestABlockWhoseHoldersAreStoppedForLongAfterItsKeysRemovalSpreads(t *testin
 	}
 	if w.run(time.Minute); !w.nodes[11].holds(last) {
 		t.Error("the large side lacks the confirmed block")
+	}
+}
+
+func TestWhatOnlyARemovedKeysOwnNodeHoldsStaysInThePool(t *testing.T) {
+	t.Parallel()
+	w := tightWorld(t, 5, 1)
+	w.setNetwork(w.nodes[1:], replacing(w.nodes[1]))
+	for range 80 {
+		w.nodes[0].answer(w.body(tightBlock), 0)
+	}
+	w.setNetwork(w.nodes[:1], func(*network.Network) {})
+	w.run(time.Minute)
+	if own, held := w.nodes[0].Store.Count(w.nodes[0].key), w.nodes[1].Store.Count(w.nodes[0].key); own != 80 || held > 100/8*5/4 {
+		t.Errorf("of the key's %d blocks, the new producer's node holds %d", own, held)
+	}
+}
+
+func TestAJoinerWithLessRoomThanItsPeersTakesARemovedKeysHistoryOnlyIfItFits(t *testing.T) {
+	t.Parallel()
+	for _, room := range []int64{40, 90} {
+		w := tightWorld(t, 5, 1)
+		joiner, disk := w.nodes[4], memfs.New()
+		joiner.kill()
+		for range 70 {
+			w.nodes[0].publish(tightBlock)
+		}
+		w.setNetwork(w.nodes[:4], replacing(w.nodes[1]))
+		disk.SetCapacity(tightRoom*room/100*16/15 + 100_000)
+		joiner.restart(disk)
+		w.run(time.Minute)
+		if held := joiner.Store.Count(w.nodes[0].key); room == 90 && held != 70 || room == 40 && held > 21 {
+			t.Errorf("with room for %d blocks it holds %d", room, held)
+		}
+	}
+}
+
+func TestExpiredBlocksThatAStartFindsGiveTheirKeyNoHour(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 1)
+	archive := w.nodes[7]
+	if err := archive.Store.Consumers.Create("keep", nil); err != nil {
+		t.Fatal(err)
+	}
+	last := w.history(1, 1, 100)[0]
+	w.setNetwork(w.nodes[2:7], removing) // the archive records nothing, like an earlier release
+	w.run(2 * window)
+	archive.restart(nil)
+	w.ready(archive)
+	last = w.extend(last, 1, w.nodes[:2])[0]
+	if w.run(30 * time.Second); archive.holds(last) {
+		t.Error("the node took a block that was signed after the hour")
 	}
 }

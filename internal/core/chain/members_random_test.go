@@ -170,13 +170,19 @@ func (s *succession) wantAllEverywhere() {
 	}
 }
 
-// conspire has most nodes list a key again, take a further block and a sibling of it, and then remove it like the others.
-func (w *world) conspire(thief *node, accomplices []*node) (forged []*block.Header) {
-	closed, last := w.network, thief.Store.Latest(thief.key)
-	w.setNetwork(accomplices, func(n *network.Network) {
-		n.Retired = nil
+// conspire starts more nodes than there are. They list a removed key, take a further block and a sibling of it, and then remove it too.
+func (w *world) conspire(thief *node) (forged []*block.Header) {
+	closed, last, size := w.network, thief.Store.Latest(thief.key), len(w.nodes)
+	w.setNetwork(nil, func(n *network.Network) {
+		n.Retired = slices.DeleteFunc(slices.Clone(n.Retired), func(r network.Retired) bool { return r.Key == thief.key })
 		*n = *n.With(network.Members{Producers: append(slices.Clone(n.Producers), thief.key)})
 	})
+	for i := size; i <= 2*size; i++ {
+		w.nodes = append(w.nodes, &node{world: w, index: i, private: keyOf(i), key: ident.KeyOf(keyOf(i)), disk: memfs.New()})
+		w.nodes[i].start()
+		w.ready(w.nodes[i])
+	}
+	accomplices := w.nodes[size:]
 	if last == nil {
 		last = new(block.Header)
 	}
@@ -225,8 +231,8 @@ func TestWhatIsConfirmedReachesEveryNodeThroughRandomChangesOfProducers(t *testi
 			s.network = s.latest
 			if i := slices.IndexFunc(s.nodes[:4], func(n *node) bool { return !s.latest.IsProducer(n.key) }); i >= 0 {
 				s.run(window + grace + 2*time.Minute)
-				forged := s.conspire(s.nodes[i], s.nodes[:6])
-				for _, n := range s.nodes[6:] {
+				forged := s.conspire(s.nodes[i])
+				for _, n := range s.nodes[:9] {
 					if slices.ContainsFunc(forged, func(h *block.Header) bool { return n.holds(h) }) {
 						t.Errorf("node %d has taken a block that key %d signed long after its removal", n.index, i)
 					}

@@ -7,15 +7,17 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/blocklog"
 )
 
 // A share goes by this node's lists of today. A block that other nodes took under other lists may lie beyond it.
-// So peers say what part of their room a key takes, and for the numbers that they hold it gets as large a part here:
+// So for the numbers that peers hold, a key gets more:
 //
-//  1. On the word of most peers, while there is any room.
-//  2. On the word of one, until the store is short, and up to the part that the key had under a recent list.
+//  1. The part that it takes on most peers, if they have no more room than this store.
+//  2. The part that it takes on one such peer, until the store is short.
+//  3. Whatever the peers' room, its blocks from before a change of the list, if its whole history fits without making the store short.
 //
-// A peer with the same room so passes on all that it holds. One with more room cannot crowd out this node's producers.
+// The last two end at the part that the key had under a recent list.
 
 const (
 	// WholeRoom is the unit of the parts that peers tell. Halves, thirds and eighths are exact in it.
@@ -32,16 +34,18 @@ type Holding struct {
 	Part    uint8
 }
 
-// Backing is what most peers hold of a key, and what one does.
-type Backing struct{ Most, One Holding }
+// Backing is what most peers hold of a key, and what one does. Only peers with no more room count for those.
+type Backing struct {
+	Most, One Holding
+	End       uint64 // of the history, by peers with any room
+}
 
 // tenure is a key's time in a list so short that its equal part was over an eighth of the room.
 type tenure struct {
 	Producer ident.Key `json:"producer"`
 	Among    int64     `json:"among"` // so many producers
-	// Ended is the store's clock when the key left or the list grew, or zero. Held is the key's bytes then.
+	// Ended is the store's clock when the key left or the list grew, or zero.
 	Ended time.Duration `json:"ended_ns,omitempty"`
-	Held  int64         `json:"held,omitempty"`
 }
 
 // Part returns how much of WholeRoom a key's blocks take, rounded up, or zero if that is less than one part.
@@ -53,6 +57,19 @@ func (s *Store) Part(producer ident.Key) uint8 {
 		return 0
 	}
 	return uint8(min((held+unit-1)/unit, WholeRoom))
+}
+
+// RoomKiB returns the room for blocks.
+func (s *Store) RoomKiB() uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return uint64(s.space.capacity() >> 10)
+}
+
+// Matches reports whether the store has about as much room as a peer, or more.
+func (s *Store) Matches(roomKiB uint64) bool {
+	own := s.RoomKiB()
+	return roomKiB <= own+own/alikeWithin
 }
 
 func (p *space) unit() int64 { return p.capacity()/WholeRoom + 1 }
@@ -75,7 +92,7 @@ func (s *Store) NoteList(producers []ident.Key, now env.Time) {
 	var next []tenure
 	for _, t := range s.space.tenures {
 		if t.Ended == 0 && (count > t.Among || !slices.Contains(producers, t.Producer)) {
-			t.Ended, t.Held = clock, s.index.of(t.Producer).bytes
+			t.Ended = clock
 		}
 		if t.Ended != 0 && clock-t.Ended < s.index.retention {
 			next = env.AppendLatest(next, maxTenures, t)
@@ -111,14 +128,24 @@ func (p *space) backed(h *history, header *block.Header, published time.Duration
 	}
 	retired := h.closed && !h.unlisted
 	witnessed := covers(b.One) && (!retired || !h.hasOther(header))
-	// A closed key that was never removed here had a part that the node cannot know. No single peer can lengthen its history.
-	if witnessed && (p.shareLeft(h, held-h.bytes, free) >= 0 || h.closed && h.removal.Ceiling == 0) {
+	if witnessed && p.shareLeft(h, held-h.bytes, free) >= 0 {
 		return true
+	}
+	// A part of a history that can never be finished would only take the producers' room.
+	rest, waiting := h.bytesLacking(header, b.End), held-h.bytes-blocklog.Footprint(header)
+	fits := header.Seq <= b.End && !h.hasOther(header) && rest <= float64(free+waiting-room/minSegments)
+	// A closed key that was never removed here had a part that the node cannot know. No single peer can lengthen its history.
+	if h.closed && h.removal.Ceiling == 0 {
+		return witnessed || fits
 	}
 	return slices.ContainsFunc(p.tenures, func(t tenure) bool {
 		recent := t.Producer == header.Producer && t.Ended != 0 && p.index.clock-t.Ended < p.index.retention
-		// Peers with more room, and earlier releases, back nothing. The last blocks from before the change still have to come.
-		last := held <= t.Held+room/minSegments && published <= t.Ended
-		return recent && held <= room/t.Among && (witnessed || last)
+		return recent && held <= room/t.Among && (witnessed || fits && published <= t.Ended)
 	})
+}
+
+// bytesLacking estimates what a history would still lack through a number, if it had one more block. Its blocks give the size.
+func (h *history) bytesLacking(header *block.Header, end uint64) float64 {
+	lacking := end - min(end, h.beginsAfter().Seq+h.numbers+1)
+	return float64(lacking) * float64(h.bytes+blocklog.Footprint(header)) / float64(h.numbers+1)
 }

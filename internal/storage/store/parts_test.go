@@ -132,12 +132,17 @@ func TestTheOnlyProducersHistoryStillFitsAfterACrashAndItsRemoval(t *testing.T) 
 
 func TestARetiredKeysBacklogOnLargerDisksLeavesAReturnersProducerItsPart(t *testing.T) {
 	s := returner(t, 1)
+	s.SetBacking(st.Alice, store.Backing{End: 57})
 	taken(s, st.Alice)
 	wantEqual(t, "the producer's blocks", taken(s, st.Bob), 30)
 }
 
-func TestARetiredKeysLastBlocksNeedNoBacking(t *testing.T) {
-	wantEqual(t, "its further blocks", taken(returner(t, 40), st.Alice), 7)
+func TestARetiredHistoryThatFitsIsTakenFromPeersWithAnyRoom(t *testing.T) {
+	for _, before := range []int{1, 10, 40} {
+		s := returner(t, before)
+		s.SetBacking(st.Alice, store.Backing{End: 53})
+		wantEqual(t, "the old key's blocks", before+taken(s, st.Alice), 53)
+	}
 }
 
 func TestRetiredKeysWithoutBlocksTakeNoPart(t *testing.T) {
@@ -146,7 +151,7 @@ func TestRetiredKeysWithoutBlocksTakeNoPart(t *testing.T) {
 	wantEqual(t, "a retired key's blocks", taken(s, st.Alice), 30)
 }
 
-// No rule can also take late blocks and drop none: see journal/disk-shares.md.
+// To set that room aside would cost every node an eighth: see journal/disk-shares.md.
 func TestLateBlocksTakeNothingFromTheOnlyProducer(t *testing.T) {
 	knownbug.Expect(t, "the producer's blocks")
 	s := roomFor60(t, memfs.New())

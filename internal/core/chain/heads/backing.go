@@ -12,18 +12,31 @@ import (
 
 // weighParts tells the limiter how much of their room peers give a producer.
 func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
+	if len(tb.Claims(l)) == 0 {
+		return
+	}
 	var (
 		b     store.Backing
 		parts []uint8
 	)
 	for _, cl := range tb.Claims(l) {
 		// A peer that has yet to remove the key lets it go on, so what it holds is no finished history.
-		if cl.Witnesses(l) && (cl.Closed || !l.Closed()) && cl.Part > b.One.Part {
+		witness := cl.Witnesses(l) && (cl.Closed || !l.Closed())
+		if witness {
+			b.End = max(b.End, cl.Last())
+		}
+		if cl.Part == 0 || !tb.node.Store.Matches(cl.RoomKiB) {
+			continue
+		}
+		if witness && !cl.FromSigner(l) && cl.Part > b.One.Part { // what only its signer holds has not been confirmed
 			b.One = store.Holding{Through: cl.Last(), Part: cl.Part}
 		}
-		if cl.Part > 0 && respondents.Has(cl.Row) {
+		if respondents.Has(cl.Row) {
 			parts = append(parts, cl.Part)
 		}
+	}
+	if l.Retired != nil {
+		b.End = l.Retired.Seq
 	}
 	if local.OverHalf(len(parts), respondents.Count) {
 		slices.Sort(parts)

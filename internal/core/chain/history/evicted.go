@@ -6,6 +6,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -48,7 +49,8 @@ func (es *Endings) weighReports(l *logs.Log) (done bool) {
 		slices.Sort(tops)
 		top := tops[len(tops)-most]
 		es.node.Store.Leases.SetEvictedElsewhere(l.Key, top)
-		if l.Former && !closed.final && top > closed.end { // a peer that has kept those blocks may serve them
+		reports := func(p *peer.Peer) bool { return closed.evictionReports[es.heads.Find(p)] >= top }
+		if l.Former && top > closed.end && es.juryAllows(l, reports) { // a peer that has kept those blocks may serve them
 			closed.end, closed.endTip = top, 0
 			es.Save(l)
 		}

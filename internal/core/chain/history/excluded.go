@@ -34,7 +34,7 @@ func (es *Endings) LastTaken(l *logs.Log) uint64 {
 	case l.Retired != nil:
 		return l.Retired.Seq
 	}
-	return es.endOf(l)
+	return max(closed.end, l.Through)
 }
 
 // Excludes reports whether a block with a number is known, and is not taken.

@@ -98,7 +98,7 @@ func (es *Endings) attestedOf(l *logs.Log, ref block.Ref) *attested {
 }
 
 // Witnessed reports whether enough peers hold a sibling of a closed producer's block: one witness until the deadline,
-// and after it most contacts, until the end is final. One sentry is always enough, since it has counted for itself.
+// and after it most contacts and the jury. One sentry is always enough, since it has counted for itself.
 // Nodes that join together would outvote the holders, so within their histories as many as confirm a block will do.
 func (es *Endings) Witnessed(l *logs.Log, h *block.Header) bool {
 	sibling := es.attestedOf(l, h.Ref())
@@ -106,15 +106,16 @@ func (es *Endings) Witnessed(l *logs.Log, h *block.Header) bool {
 		return false
 	}
 	closed, now := es.closures.Of(l), es.node.Now()
-	if now < max(sibling.until, closed.deadline) || closed.final || es.node.Table.BehindSentries() {
+	if now < max(sibling.until, closed.deadline) || es.node.Table.BehindSentries() {
 		return now < sibling.until
 	}
 	if es.joins(l) && h.Seq >= l.Base && sibling.replicas >= max(1, es.node.Network.Confirmations) {
 		return true
 	}
 	contacts := es.node.Contacts()
-	holders := local.Count(contacts, func(p *peer.Peer) bool { return slices.Contains(sibling.holders, p.Key) })
-	return (!es.readiness.Starting() || es.readiness.Informed()) && local.OverHalf(holders, local.Count(contacts, func(p *peer.Peer) bool { return !p.Suspect() }))
+	holds := func(p *peer.Peer) bool { return slices.Contains(sibling.holders, p.Key) }
+	return (!es.readiness.Starting() || es.readiness.Informed()) && es.juryAllows(l, holds) &&
+		local.OverHalf(local.Count(contacts, holds), local.Count(contacts, func(p *peer.Peer) bool { return !p.Suspect() }))
 }
 
 // couldConfirm reports whether some holders are as many replicas as confirm a block. One that signs with the key is no replica.

@@ -97,7 +97,7 @@ func (lm *Limiter) ShareDisk() {
 func (lm *Limiter) Back(l *logs.Log, b store.Backing) {
 	use := lm.usages.Of(l)
 	old := use.backing
-	if use.backing = (store.Backing{Most: cmp.Or(b.Most, old.Most), One: cmp.Or(b.One, old.One)}); use.backing == old {
+	if use.backing = (store.Backing{Most: cmp.Or(b.Most, old.Most), One: cmp.Or(b.One, old.One), End: cmp.Or(b.End, old.End)}); use.backing == old {
 		return
 	}
 	lm.node.Store.SetBacking(l.Key, use.backing)

@@ -419,3 +419,16 @@ func TestAGuardThatOpensARolledBackRecordSignsNoNumberAgain(t *testing.T) {
 	must(t, err)
 	wantBlock2Refused(t, guard)
 }
+
+func TestAGuardRemembersWhatItHasReadOfAnothersSignatures(t *testing.T) {
+	t.Parallel()
+	primary, path := newGuard(t, sharedPrivate)
+	standby, err := larkcast.OpenGuard(path, sharedPrivate)
+	must(t, err)
+	backup, err := os.ReadFile(path)
+	must(t, err)
+	must(t, signHeader(primary, "a", block.Header{Seq: 2}))
+	wantBlock2Refused(t, standby)
+	must(t, os.WriteFile(path, backup, 0o600))
+	wantBlock2Refused(t, standby)
+}

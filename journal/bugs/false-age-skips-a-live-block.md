@@ -28,4 +28,4 @@ A node that restarts while it is behind, and then catches up from a single holde
 They get the same bytes whether the holder published the block an hour ago or just now. A signed time would not help, since this holder is the producer.
 Only a rule that takes every such block for new serves both runs. Each node that catches up from one holder would then begin the retention afresh, so a network of two would outgrow its disks. `TestATrueAgeIsKeptThoughOnlyOnePeerHasTheBlock` forbids that.
 
-Two liars that are both asked are still believed. The same bound could apply to them, but every node that restarts while it is behind would then pay the cost above. It was not built.
+Two liars that are both asked are still believed, and a tester (a model) showed that a new node which repeats the lie counts as the second. The same bound could apply to them, but every node that restarts while it is behind would then pay the cost above. It was not built.

@@ -1,6 +1,6 @@
 # A guard whose record was rolled back signed a number twice
 
-**Found by** an independent tester (a model), by reading. **Open for a guard that is opened afterwards.**
+**Found by** an independent tester (a model), by reading. **Open for a guard that is opened afterwards, or that has not read the newer record.**
 
 ## How it showed
 
@@ -12,7 +12,8 @@ The guard read the record for each signature, and remembered nothing itself.
 
 ## Fix
 
-An open guard goes by the furthest record that it has opened or written, and its next signature writes that back.
+An open guard goes by the furthest record that it has read or written, and its next signature writes that back.
+At first it forgot what it had read for a refusal, as an independent tester (a model) showed with a standby. `TestAGuardRemembersWhatItHasReadOfAnothersSignatures` has that.
 
 ## Test
 

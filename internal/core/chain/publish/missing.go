@@ -43,7 +43,7 @@ func (ks *Keys) missesSkipped(p *publisher, seq uint64) bool {
 // noteLacking takes a receipt whose sender has found no copy of a skipped predecessor. As many as would have confirmed the block make that one lost.
 func (ks *Keys) noteLacking(p *publisher, b *pending, from *peer.Peer, m *wire.Receipt) {
 	b.lacking.add(from, m)
-	answers := ks.counted(b, &b.lacking)
+	answers := ks.counted(&b.lacking)
 	if b.overdue(ks.node.Now()) {
 		answers += ks.replicas(b) // no more are to be expected
 	}

@@ -60,20 +60,9 @@ func (t *tally) heldBesides(relay ident.Key) bool {
 	return slices.ContainsFunc(t.direct, func(r holder) bool { return r.key != relay })
 }
 
-// holds reports whether a peer has sent its own receipt.
-func (t *tally) holds(key ident.Key) bool {
-	return slices.ContainsFunc(t.direct, func(r holder) bool { return r.key == key })
-}
-
-// senders returns how many peers have sent a receipt, their own or another's.
-func (t *tally) senders() int {
-	count := len(t.direct)
-	for relay, named := range t.relayed {
-		if len(named) > 0 && !t.holds(relay) {
-			count++
-		}
-	}
-	return count
+// hasFrom reports whether a peer has sent its own receipt.
+func (t *tally) hasFrom(p *peer.Peer) bool {
+	return slices.ContainsFunc(t.direct, func(r holder) bool { return r.key == p.Key })
 }
 
 // claimed returns how many replicas there are if every relay is honest.
@@ -101,7 +90,8 @@ func (t *tally) counted(trusted func(relay ident.Key) bool) int {
 	witnesses := 0
 	for relay, named := range t.relayed {
 		// A relay that lacks the block, and has named only other relays, may just be passing on a liar's word.
-		if t.holds(relay) || slices.ContainsFunc(named, func(key ident.Key) bool { return t.relayed[key] == nil }) {
+		holds := slices.ContainsFunc(t.direct, func(r holder) bool { return r.key == relay })
+		if holds || slices.ContainsFunc(named, func(key ident.Key) bool { return t.relayed[key] == nil }) {
 			witnesses++
 		}
 	}

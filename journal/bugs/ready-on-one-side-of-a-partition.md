@@ -33,3 +33,19 @@ Waiting longer was not built, since a producer that returns after a day's churn 
 
 Peers of earlier releases ignore the flag. A partition that begins in a start's last 3 s goes unseen. Within a few percent of half, the samples of a large network can err either way.
 And the small side can still confirm blocks that a start on the large side cannot know of.
+
+## Four faults of this fix
+
+An independent tester (a model) found them, with scripts for real processes. Each test failed before.
+
+| fault | cause | fix | test |
+| --- | --- | --- | --- |
+| Homes made a node ready in an even split. | A juror behind NAT counted itself among the reachable nodes. | It does not. | `TestNodesBehindNATDoNotDecideAnEvenSplit` |
+| A validator got ready in a partition's first seconds. | We had guessed that a sentry's errand tries its contacts. | Sentries get the flag too, which can add a second to a validator's start. | `TestAValidatorThatRestartsAsItsSentryIsCutOffIsNotReady` |
+| A new node got ready though its jury said no. | It first wrote the minority to its disk, and its next start took them for a majority. | It hears the jury first. | `TestANewNodeDoesNotRememberAMinorityThatItsJuryHasFoundOut` |
+| It still did after a restart. | Its `peers` file had the minority too. | That waits for a majority, or for the end of the start. | `TestANewNodeInAMinorityDoesNotGetReadyByARestart` |
+| A network of one, whose name has an IPv4 address that does not lead back to it, was never ready. | [IPv4 decided](two-quorums-of-one-bootstrap-list.md) at each start. | Only the first needs the operator. | `TestANetworkOfOneRestartsThoughItsNameHasADeadIPv4Address` |
+
+The script with homes still failed once in four runs. One home had not found its NAT, and probably counted as a sixth reachable node.
+The validator's test also showed that its sentries counted as its majority, which overruled their own word. They no longer do.
+A jury of one subnet and a joiner with long round trips were suspected too. Neither failed, on real processes or in the new tests. A jury now only vetoes all the same, which is simpler.

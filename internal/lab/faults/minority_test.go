@@ -23,23 +23,77 @@ func TestNoNodeBecomesReadyWithoutMostOfTheNetwork(t *testing.T) {
 				t.Parallel()
 				const cut = 2 * time.Second
 				heal := cut + after + 25*time.Second
-				s := reference(c.nodes, heal+15*time.Second)
-				s.Blocks.Producers, s.Blocks.Size = 1, scenario.Sizes{Min: 1000, Max: 1000}
-				p := must(plan.New(s))
-				for i := range p.Nodes {
-					p.Nodes[i].NAT = false
-				}
-				side := p.Select(func(n *plan.Node) bool { return !n.Producer && !n.Bootstrap })[:c.side]
+				p := quietPlan(c.nodes, heal+15*time.Second)
+				side := bystanders(p)[:c.side]
 				p.Faults = []plan.Fault{
 					{Kind: scenario.Kill, At: time.Second, For: cut + after - time.Second, Nodes: side[:1]},
 					{Kind: scenario.Partition, At: cut, For: heal - cut, Nodes: side},
 				}
-				o := run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}})
-				changes := o.Record.Nodes[side[0]].Readiness
-				if i := slices.IndexFunc(changes, func(r record.Readiness) bool { return r.Ready && r.At > cut }); i < 0 || changes[i].At < heal {
-					t.Errorf("the partition lasted from %v to %v, and its readiness was %v", cut, heal, changes)
-				}
+				readyOnlyAfter(t, p, side[0], heal)
 			})
 		}
 	}
+}
+
+// The side has five of the ten reachable nodes, and all eight that are behind NAT.
+func TestNodesBehindNATDoNotDecideAnEvenSplit(t *testing.T) {
+	t.Parallel()
+	const heal = 55 * time.Second
+	p := quietPlan(18, heal+15*time.Second)
+	side := bystanders(p)[:13]
+	for _, i := range side[5:] {
+		p.Nodes[i].NAT = true
+	}
+	p.Faults = []plan.Fault{
+		{Kind: scenario.Partition, At: time.Second, For: heal - time.Second, Nodes: side},
+		{Kind: scenario.Kill, At: 25 * time.Second, For: time.Second / 10, Nodes: side[:1]},
+	}
+	readyOnlyAfter(t, p, side[0], heal)
+}
+
+// quietPlan has reachable nodes with little to send.
+func quietPlan(nodes int, duration time.Duration) *plan.Plan {
+	s := reference(nodes, duration)
+	s.Blocks.Producers, s.Blocks.Size = 1, scenario.Sizes{Min: 1000, Max: 1000}
+	p := must(plan.New(s))
+	for i := range p.Nodes {
+		p.Nodes[i].NAT = false
+	}
+	return p
+}
+
+func bystanders(p *plan.Plan) []int {
+	return p.Select(func(n *plan.Node) bool { return !n.Producer && !n.Bootstrap })
+}
+
+// readyOnlyAfter runs a plan in which a node must become ready again, but not before a time.
+func readyOnlyAfter(t *testing.T, p *plan.Plan, node int, heal time.Duration) {
+	t.Helper()
+	changes := run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}).Record.Nodes[node].Readiness
+	if i := slices.IndexFunc(changes, func(r record.Readiness) bool { return r.Ready && r.At > 0 }); i < 0 || changes[i].At < heal {
+		t.Errorf("the partition ended at %v, and its readiness was %v", heal, changes)
+	}
+}
+
+func TestANodeWithLongRoundTripsConvincesItsJury(t *testing.T) {
+	t.Parallel()
+	p := quietPlan(30, 40*time.Second)
+	far := p.Classes[0]
+	far.Name, far.AccessMs = "far", 600
+	p.Classes = append(slices.Clone(p.Classes), far)
+	p.Faults = []plan.Fault{{Kind: scenario.Kill, Nodes: p.Bootstrap()[1:]}}
+	readyOnlyAfter(t, p, addJoiner(p, far.Name, time.Second), 0)
+}
+
+func TestANewNodeInAMinorityDoesNotGetReadyByARestart(t *testing.T) {
+	t.Parallel()
+	const heal = 45 * time.Second
+	p := quietPlan(24, heal+15*time.Second)
+	side := slices.Concat(bystanders(p)[:9], p.Bootstrap()[:1])
+	p.Faults = []plan.Fault{
+		{Kind: scenario.Kill, At: time.Second, For: time.Second, Nodes: side[:1], Disk: scenario.Empty},
+		{Kind: scenario.Partition, At: 2 * time.Second, For: heal - 2*time.Second, Nodes: side},
+		{Kind: scenario.Kill, At: 25 * time.Second, For: time.Second, Nodes: side[:1]},
+	}
+	readyOnlyAfter(t, p, side[0], heal)
 }

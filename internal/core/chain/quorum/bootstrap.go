@@ -195,7 +195,10 @@ func (h bootstrapHosts) mayHave(inFamily func(netip.Addr) bool) bool {
 
 // NoOtherBootstrap reports whether no bootstrap node but this one is configured.
 func (mem *Memory) NoOtherBootstrap() bool {
-	return !slices.ContainsFunc(mem.bootstrapHosts(), func(hosts bootstrapHosts) bool { return hosts.size() > 1 || !hosts.standsFor(mem.node.Self) })
+	return !slices.ContainsFunc(mem.bootstrapHosts(), func(hosts bootstrapHosts) bool {
+		own := hosts.standsFor(mem.node.Self) || mem.node.Store.Begun() && hosts.keys()[mem.node.Self]
+		return hosts.size() > 1 || !own
+	})
 }
 
 // IsBootstrapNode reports whether one of the bootstrap addresses is this node's.

@@ -10,11 +10,13 @@ import (
 // A start that has no majority of its own rests on ready peers, which may be cut off with it. So it has a panel
 // of them, the jury, make sure that they still hear most of their contacts.
 
-// SeatJury picks the jury among some rows, or dismisses it if those are a majority. A sentry asks its contacts anyway.
+// SeatJury picks the jury among some rows, or dismisses it if those are a majority. Sentries need no seat: each is asked, and one is enough.
 func (mem *Memory) SeatJury(has func(*heads.Row) bool) {
-	mem.jury = nil
-	mem.hadMajority = mem.hadMajority || mem.RemembersOthers() && mem.mostRemembered(has) || !mem.RemembersOthers() && mem.mostBootstrap(has)
-	if mem.hadMajority || mem.node.Table.BehindSentries() {
+	if mem.jury = nil; mem.node.Table.BehindSentries() {
+		return
+	}
+	mem.hadMajority = mem.hasMajority(has)
+	if mem.hadMajority {
 		return
 	}
 	for _, r := range mem.heads.Rows() {
@@ -24,20 +26,28 @@ func (mem *Memory) SeatJury(has func(*heads.Row) bool) {
 	}
 }
 
+func (mem *Memory) hasMajority(has func(*heads.Row) bool) bool {
+	return mem.hadMajority || mem.RemembersOthers() && mem.mostRemembered(has) || !mem.RemembersOthers() && mem.mostBootstrap(has)
+}
+
+// AwaitsJury reports whether a start is under way whose peers may yet turn out to be a minority.
+func (mem *Memory) AwaitsJury() bool {
+	return mem.readiness.Starting() && !mem.node.Table.BehindSentries() && !mem.hasMajority(func(r *heads.Row) bool { return r.Complete })
+}
+
 // Juror reports whether a row is in the jury of a start.
 func (mem *Memory) Juror(r *heads.Row) bool {
-	return mem.readiness.Starting() && slices.Contains(mem.jury, r)
+	return mem.readiness.Starting() && (mem.node.Table.BehindSentries() || slices.Contains(mem.jury, r))
 }
 
 // SureQuorum is Quorum for a node that must not take one side of a partition for the network. No outnumbered peer counts
-// as a ready one. None at all does if half of the jury are, since each sees only a sample. In doubt, only the jury count.
+// as a ready one. None at all does if half of the jury are, since each sees only a sample. In doubt, none does until the jury is heard.
 func (mem *Memory) SureQuorum(has func(*heads.Row) bool, doubt bool) bool {
 	if mem.hadMajority && mem.RemembersOthers() {
 		return mem.Quorum(has)
 	}
 	heard := local.Count(mem.jury, func(r *heads.Row) bool { return r.MadeSure })
 	against := local.Count(mem.jury, func(r *heads.Row) bool { return r.MadeSure && r.Outnumbered })
-	overruled := against > 0 && 2*against >= heard
-	doubt = doubt && len(mem.jury) > 0
-	return mem.quorum(has, func(r *heads.Row) bool { return has(r) && !r.Outnumbered && !overruled && (r.MadeSure || !doubt) })
+	overruled := (against > 0 || doubt && len(mem.jury) > 0) && 2*against >= heard
+	return mem.quorum(has, func(r *heads.Row) bool { return has(r) && !r.Outnumbered && !overruled })
 }

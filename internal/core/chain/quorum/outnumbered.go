@@ -105,7 +105,7 @@ func countUpTo(times []env.Time, last env.Time) int {
 	return count
 }
 
-// outnumberedWithout reports whether the reachable contacts that are left, with this node, are no more than some that
+// outnumberedWithout reports whether the reachable contacts that are left, with this node if it is one, are no more than some that
 // fell silent together. Those that were last heard before a time count as falling silent now.
 func (mem *Memory) outnumberedWithout(heardBefore env.Time) bool {
 	var silent, present []env.Time
@@ -126,7 +126,7 @@ func (mem *Memory) outnumberedWithout(heardBefore env.Time) bool {
 	slices.Sort(silent)
 	slices.Sort(present)
 	for i, first := range silent {
-		lost, left := countUpTo(silent, first+suddenly)-i, 1+countUpTo(present, first)
+		lost, left := countUpTo(silent, first+suddenly)-i, local.One(mem.node.Table.Dialable(nil))+countUpTo(present, first)
 		// One or two that fall silent are likelier to be down, and a network of two or four must go on without them.
 		if lost > left || lost == left && lost >= local.Several {
 			return true

@@ -57,7 +57,7 @@ func (tr *Tracker) Why() Reason {
 		return tr.lapse
 	case len(tr.node.Contacts()) == 0 && s.quorumAt == env.Never:
 		return NoPeers
-	case s.answeredAt == env.Never && tr.startCause() != CutOff && tr.node.Now()-s.since > local.FreshFor:
+	case (s.answeredAt == env.Never || tr.amongOutnumbered()) && tr.startCause() != CutOff && tr.node.Now()-s.since > local.FreshFor:
 		return NoQuorum
 	case slices.ContainsFunc(tr.heads.Claimed(), func(l *logs.Log) bool { return tr.wants.Owes(l, 0, logs.MaxSeq) }) && !s.watchdog.Stalled(tr.node.Now()):
 		return Behind

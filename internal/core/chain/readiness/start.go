@@ -49,7 +49,7 @@ type start struct {
 	interrupted bool
 	// resumes says that the node was running until a moment before, so that outnumbered peers can tell it no less than it knew.
 	resumes bool
-	// doubts says that an earlier start has found its peers outnumbered, so that only the jury's word counts.
+	// doubts says that an earlier start has found its peers outnumbered, so that this one hears its jury first.
 	doubts bool
 	// keptStore says that the store is from an earlier start, so the disk was not lost.
 	keptStore bool
@@ -199,6 +199,12 @@ func (tr *Tracker) reviewStart() {
 	if waitsForPeers && (!s.watchdog.Stalled(now) || tr.awaitsLists()) {
 		return
 	}
+	// This comes before the node remembers its peers, or they would be most of those that its next start knows.
+	if tr.amongOutnumbered() {
+		tr.BeginStart(s.cause) // they have found that out since they made the quorum
+		tr.start.doubts = true
+		return
+	}
 	if !tr.storeAllowsEnd() {
 		return
 	}
@@ -213,11 +219,6 @@ func (tr *Tracker) reviewStart() {
 	}
 	if tr.cutOff() {
 		tr.BeginStart(CutOff) // the answers are too old to be ready on
-		return
-	}
-	if tr.amongOutnumbered() {
-		tr.BeginStart(s.cause) // they have found that out since they made the quorum
-		tr.start.doubts = !tr.node.Table.BehindSentries()
 		return
 	}
 	tr.endStart()

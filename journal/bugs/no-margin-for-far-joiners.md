@@ -41,3 +41,10 @@ The joiner with 25 blocks is now in time in each seed. Those with 29, 32 and 35 
 
 The rise of the run's mean in the second attempt misled: that mean is over the nodes that sent anything. Over all nodes, upload rises from 1.42 to 1.45 block sizes.
 Not yielding to pushes on long paths, and probing at 1.3 times the arrivals in place of 3, gained nothing. Widening the first window on every path made slow links late more often (18 of 1,000 against 12).
+
+## A fourth attempt, and the sum
+
+With [a shorter tail](last-shreds-take-many-round-trips.md), the test's joiners lose 4.1 s of their links in place of 4.5 s. Those with 29 blocks or more are still late, by 0.4 to 3.2 s.
+
+Every backlog is in time only if the link [idles for under 2.4 s](catch-up-idles-after-a-partition.md#what-must-hold). The handshake, the heads, the headers and the first Pull take four round trips,
+and the last lost shred a fifth. That is 2.75 s here. So beyond a round trip of 0.48 s, no pacing can help: only a protocol with fewer steps.

@@ -1,0 +1,20 @@
+# The schedules that pass only by timing, traced (partly open)
+
+**Found by** random schedules. A developer (a model) traced those that failed by their Pulls, answers and Hellos.
+
+| seeds | cause | state |
+| --- | --- | --- |
+| 62000810a, 99300846f | [A lone node was called late](lone-nodes-are-called-late.md). | fixed |
+| 63256f, 99300677f, 5001109f | A link of about 2.5 Mbit/s needs 5 to 6 s for a block. One that waits for the block before it misses its 10 s, and then makes way for the next. | [shortened](slow-link-drops-a-block-near-its-end.md) |
+| 77300033f | A link of 1.7 Mbit/s needs 7.8 s for the block. It waits 1.4 s for the end of another, and its holder dies twice, with most of the others. | open |
+| 92000053f | A greedy producer's pushes take half of a link of 3 Mbit/s, and its blocks take turns in the other half. | open |
+| 72000930f | A greedy producer's pushes fill the uplinks of all five nodes, which refuse 400 Pulls of one node in 12 s. | open |
+| 99300774f | The main holder's own downlink is slow, and the Pulls wait in it. The block is 0.2 s late. | open |
+| 210200f | Four wiped nodes catch up at once under 9% loss, as in 50379f. | open |
+| 35044a, 99300450f, 2034 | No block is late. Nodes become ready late. | not traced anew |
+| 81h, 139h, 72000645f, 99300897f | They failed on none of the builds that I tried. | not traced anew |
+
+**Failed attempt.** In 92000053f the slow node was a delegate, and was handed stripes of blocks that it had turned away. I made nodes that are behind the last choice, and then no choice at all.
+The block still took 21 to 23 s, since the other relays' first stripes come too. Of 400 schedules with such a link, four had a late block in place of five. I took it out.
+
+**Tests.** `TestSchedulesThatPassOnlyByTimingAreAllInTime` and `TestSchedulesThatAreStillOpen`.

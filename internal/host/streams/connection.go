@@ -57,6 +57,7 @@ func (h *Host) adopt(conn *quic.Conn, r *remote, service string) *connection {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.limits.release(c)
+		h.cutOff.add(c.unread())
 		c.uncork()
 		r.corkers = slices.DeleteFunc(r.corkers, func(other *connection) bool { return other == c })
 	})

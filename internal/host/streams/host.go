@@ -92,6 +92,7 @@ type Host struct {
 	accepting bool // QUIC, which it then does for good
 	reading   bool // QUIC, since it has accepted or dialed
 	limits    limits
+	cutOff    recent // the closed streams that were unread when their connections ended
 }
 
 // New returns a host with no services.

@@ -3,6 +3,7 @@ package streams
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/quic-go/quic-go"
 	"github.com/quic-go/quic-go/qlog"
@@ -95,7 +96,7 @@ func (m *meter) RecordEvent(event qlogwriter.Event) {
 		for _, f := range e.Frames {
 			if frame, ok := f.Frame.(*qlog.StreamFrame); ok {
 				if w, end := m.written[frame.StreamID], frame.Offset+frame.Length; w != nil && end > w.framed {
-					w.framed = end
+					w.framed, w.sent = end, time.Now()
 					w.add(frame)
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -21,7 +22,10 @@ const (
 	// A probe lists up to maxListed streams, and an end follows maxFollowed. Beyond those the oldest count as read.
 	maxListed, maxFollowed = 64, 256
 	// flushWait is how long a node that stops waits for its peers to read, and flushPoll how often it looks.
-	flushWait, flushPoll = 5 * time.Second, 5 * time.Millisecond
+	// The node's own readers are away meanwhile, so it leaves most of the votes' window for a restart.
+	flushWait, flushPoll = 2 * time.Second, 5 * time.Millisecond
+	// settleTime is what a stream's last frame gets to arrive, where the peer will not say that it has.
+	settleTime = time.Second
 )
 
 // ErrUnread stands for what Flush counts.
@@ -31,6 +35,7 @@ var ErrUnread = errors.New("closed streams that their peers may not have read wh
 type written struct {
 	unread
 	framed int64         // where the last frame ends
+	sent   time.Time     // when that left, or writing ended
 	size   int64         // once writing has ended, and until then 0
 	moved  chan struct{} // holds a token when a Write should look again
 }
@@ -104,7 +109,7 @@ func (m *meter) finished(id quic.StreamID, size int64) {
 		delete(m.written, id)
 		return
 	}
-	if m.written[id].size = size; len(m.written) > maxFollowed {
+	if m.written[id].size, m.written[id].sent = size, time.Now(); len(m.written) > maxFollowed {
 		delete(m.written, slices.Min(m.owed()))
 	}
 }
@@ -115,40 +120,75 @@ func (m *meter) owed() []quic.StreamID {
 }
 
 // Flush gives the peers flushWait to read the streams whose writing has ended, since a connection's end takes their unread bytes with it.
-// It returns how many may still have some. Services that are apart are left to their own receipts.
+// It returns how many may still have some, with those whose connections ended within lingerFor.
+// Services that are apart are left to their own receipts.
 func (h *Host) Flush() (unread int) {
 	h.mu.Lock()
 	all := slices.DeleteFunc(slices.Collect(maps.Values(h.limits.open)), func(c *connection) bool { return c.pool != "" })
 	h.mu.Unlock()
-	counts := make(chan int)
+	var waits sync.WaitGroup
 	for _, c := range all {
-		go func() { counts <- c.flush() }()
+		waits.Go(c.flush)
 	}
-	for range all {
-		unread += <-counts
+	waits.Wait()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, c := range h.limits.open {
+		unread += c.unread()
 	}
-	return unread
+	return unread + h.cutOff.add(0)
 }
 
-func (c *connection) flush() (unread int) {
+// flush waits for the streams that are owed now.
+func (c *connection) flush() {
 	m, began := c.meter, time.Now()
 	m.mu.Lock()
-	defer m.mu.Unlock()
 	owed := m.owed()
-	for asked := (time.Time{}); len(owed) > 0 && time.Since(began) < flushWait; {
-		m.mu.Unlock()
+	m.mu.Unlock()
+	var asked time.Time
+	for slices.ContainsFunc(owed, m.worthWaiting) && c.Context().Err() == nil && time.Since(began) < flushWait {
 		if time.Since(asked) >= probeAfter {
 			asked = time.Now()
 			c.ask()
 		}
 		time.Sleep(flushPoll)
-		m.mu.Lock()
-		owed = slices.DeleteFunc(owed, func(id quic.StreamID) bool { return m.written[id] == nil || c.Context().Err() != nil })
 	}
-	for _, id := range owed {
-		if w := m.written[id]; w.read < w.size {
-			unread++
+}
+
+func (m *meter) worthWaiting(id quic.StreamID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	w := m.written[id]
+	return w != nil && (m.lacks(w) || time.Since(w.sent) < settleTime)
+}
+
+// lacks reports whether the peer lacks bytes of a finished stream, as far as this end can know. The caller holds mu.
+func (m *meter) lacks(w *written) bool { return w.framed < w.size || m.peerTells && w.read < w.size }
+
+// unread counts the streams for which Flush answers, and of which the peer lacks bytes.
+func (c *connection) unread() (count int) {
+	c.meter.mu.Lock()
+	defer c.meter.mu.Unlock()
+	for _, w := range c.meter.written {
+		if c.pool == "" && c.meter.lacks(w) {
+			count++
 		}
 	}
-	return unread
+	return count
+}
+
+// recent is a sum that is forgotten once nothing has been added for lingerFor.
+type recent struct {
+	sum int
+	at  time.Time
+}
+
+func (r *recent) add(n int) int {
+	if time.Since(r.at) > lingerFor {
+		r.sum = 0
+	}
+	if n > 0 {
+		r.sum, r.at = r.sum+n, time.Now()
+	}
+	return r.sum
 }

@@ -140,3 +140,41 @@ func FuzzProgress(f *testing.F) {
 		}
 	})
 }
+
+func TestAStreamWhoseReaderHasStoppedCountsAsUnread(t *testing.T) {
+	for _, pause := range []time.Duration{0, time.Minute} {
+		pair(t, func(t *testing.T, a, b *node) {
+			near, _ := a.connect(t, b, "sink")
+			_, err := near.Write(make([]byte, 10_000))
+			must(t, errors.Join(err, near.Close()))
+			time.AfterFunc(flushWait/4, func() { b.Close() })
+			if time.Sleep(pause); a.Flush() != 1 {
+				t.Errorf("after %v it counts as read", pause)
+			}
+		})
+	}
+}
+
+func TestANodeThatStopsWaitsForNoWordThatWillNotCome(t *testing.T) {
+	for _, earlierRelease := range []bool{false, true} {
+		pair(t, func(t *testing.T, a, b *node) {
+			near, far := a.connect(t, b, "sink")
+			_, err := near.Write(make([]byte, 10_000))
+			must(t, errors.Join(err, near.Close()))
+			if time.Sleep(3 * time.Second); earlierRelease {
+				_ = b.config.Do(func() { b.mesh.Suspend(flushWait) })
+				m := near.connection.meter
+				m.mu.Lock()
+				m.peerTells = false
+				m.mu.Unlock()
+			} else {
+				_, err = io.CopyN(io.Discard, far, 10_000) // but not the end
+				must(t, err)
+			}
+			began := time.Now()
+			if unread := a.Flush(); unread > 0 || time.Since(began) > 5*meshtest.OneWay {
+				t.Errorf("Flush gave %d after %v, if it is %v that the peer is old", unread, time.Since(began), earlierRelease)
+			}
+		})
+	}
+}

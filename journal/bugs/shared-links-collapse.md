@@ -36,7 +36,7 @@ With its usual 30 s and drain, deep now delivers every vote, and blocks take 2.1
 
 ## What is left
 
-On links that are a quarter slower still, and a load that begins 3 s after the nodes have joined, some nodes lacked 1 to 3% of the votes when the run ended. They were still fetching them.
+On links that are a quarter slower still, and a load that begins 3 s after the nodes have joined, some nodes lacked 1 to 3% of the votes when the run ended. The second reader of tests gave that run a drain of 30 s, and they stayed lost. `TestLinksThatJamJustAfterTheirNodesHaveJoinedLoseNoVotes` is expected to fail.
 Links that are slower than one copy of the votes must lose what was accepted before that showed: `TestSharedLinksThatAreSlowerThanTheVotesLoseNone` is expected to fail.
 
 ## Cost

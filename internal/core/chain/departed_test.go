@@ -49,6 +49,16 @@ func TestMostPeersCannotExtendARemovedKeyAfterItsHour(t *testing.T) {
 
 func TestNewcomersCannotExtendARemovedKeyThoughTheyAreMostPeers(t *testing.T) {
 	t.Parallel()
+	wantNoExtension(t, func(w *world) []*block.Header { return w.conspire(w.nodes[0]) })
+}
+
+func TestMostOfTheOldPeersCannotExtendARemovedKeyThoughTheyRemoveItToo(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the node has taken block")
+	wantNoExtension(t, func(w *world) []*block.Header { return w.conspire(w.nodes[0], w.nodes[:6]...) })
+}
+
+func wantNoExtension(t *testing.T, forge func(*world) []*block.Header) {
 	for _, c := range []struct {
 		blocks  int
 		restart bool
@@ -59,7 +69,7 @@ func TestNewcomersCannotExtendARemovedKeyThoughTheyAreMostPeers(t *testing.T) {
 		if w.run(window + grace + 2*time.Minute); c.restart {
 			w.nodes[9].restart(nil)
 		}
-		for _, h := range w.conspire(w.nodes[0]) {
+		for _, h := range forge(w) {
 			if w.nodes[9].holds(h) || !w.nodes[9].Ready() {
 				t.Errorf("%+v: the node has taken block %d, or waits for it", c, h.Seq)
 			}

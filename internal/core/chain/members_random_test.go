@@ -170,19 +170,22 @@ func (s *succession) wantAllEverywhere() {
 	}
 }
 
-// conspire starts more nodes than there are. They list a removed key, take a further block and a sibling of it, and then remove it too.
-func (w *world) conspire(thief *node) (forged []*block.Header) {
+// conspire has accomplices list a removed key, take a further block and a sibling of it, and then remove it too.
+// If none are given, it starts more nodes than there are.
+func (w *world) conspire(thief *node, accomplices ...*node) (forged []*block.Header) {
 	closed, last, size := w.network, thief.Store.Latest(thief.key), len(w.nodes)
-	w.setNetwork(nil, func(n *network.Network) {
+	w.setNetwork(accomplices, func(n *network.Network) {
 		n.Retired = slices.DeleteFunc(slices.Clone(n.Retired), func(r network.Retired) bool { return r.Key == thief.key })
 		*n = *n.With(network.Members{Producers: append(slices.Clone(n.Producers), thief.key)})
 	})
-	for i := size; i <= 2*size; i++ {
-		w.nodes = append(w.nodes, &node{world: w, index: i, private: keyOf(i), key: ident.KeyOf(keyOf(i)), disk: memfs.New()})
-		w.nodes[i].start()
-		w.ready(w.nodes[i])
+	if accomplices == nil {
+		for i := size; i <= 2*size; i++ {
+			w.nodes = append(w.nodes, &node{world: w, index: i, private: keyOf(i), key: ident.KeyOf(keyOf(i)), disk: memfs.New()})
+			w.nodes[i].start()
+			w.ready(w.nodes[i])
+		}
+		accomplices = w.nodes[size:]
 	}
-	accomplices := w.nodes[size:]
 	if last == nil {
 		last = new(block.Header)
 	}

@@ -58,6 +58,17 @@ func TestANodeThatIsSlowToJoinGetsEveryVoteSinceJustBeforeItsStart(t *testing.T)
 	}
 }
 
+func TestASlowStartWithCPUToSpareLosesNoVoteFromJustBeforeIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 0)
+	n, early := slowStart(w, 100)
+	n.reaches = func(*node) bool { return false }
+	w.vote(w.nodes[:1], 100, 15*time.Second)
+	n.reaches, n.unready = nil, false
+	w.run(countingTime)
+	n.expectEarly(early)
+}
+
 func TestOwedVotesThatComeAfterTheyWereCountedAreRegainedAndNoOtherNodeCountsThem(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, 0)

@@ -89,7 +89,7 @@ func TestOneSentryThatIsTooSlowStillBringsMostBlocks(t *testing.T) {
 				saved += savedUnderLoad(trial, o, v)
 			}
 			const fit = 78 // 15 Mbit/s for 63 s
-			if t.Logf("%d blocks of the %d that fit", saved, fit); saved <= fit/2 {
+			if t.Logf("%d blocks of the %d that fit", saved, fit); saved <= fit*7/10 {
 				t.Fail()
 			}
 		})

@@ -110,7 +110,7 @@ func TestPeersThatLackTheBlocksDoNotLeaveTheDownlinkIdle(t *testing.T) {
 		return r.env.Now() - began
 	}
 	alone, among := took(0), took(40)
-	if t.Logf("catch-up took %v among them, and %v without them", among, alone); among > alone+alone/10 {
+	if t.Logf("catch-up took %v among them, and %v without them", among, alone); among > alone+alone/20 {
 		t.Fail()
 	}
 }

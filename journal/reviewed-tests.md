@@ -88,7 +88,50 @@ Now a held replacement ends the excuse. `TestBesideAHeldVersionOnlyAnUnreplacedP
 | 22 | A bare ref binds only if its sender could be asked. | Right: a ref shows neither key nor number. |
 | 23 | Three tests of validators as replicas became one. | **Restored.** `TestValidatorsCountAsReplicas` has all three scenes. |
 
-## Changed afterwards, with no second reader
+## Since `a653a851`
 
-- Seed 1882 went back to the open schedules, as its test says that it must. It had passed only by timing, and again has too much upload for a block after all nodes restart.
-- `TestLargeStreamedBlocksDoNotMakeAPlainOneLate` passed on its one seed. Two of six still fail, so its mark now covers seeds 1 to 4.
+Another model read these, and wrote none of them. It went commit by commit up to `d776f49a`, so it also saw tests that were added and then changed or deleted.
+*Run* here means that it ran the old form of a test on the new code.
+
+### Loosened, and restored
+
+| change | verdict |
+| --- | --- |
+| `TestJammedSharedLinksLoseNoVotes` gave way to a test with faster links. | *Run:* nine nodes lose 1 to 2% of the votes. They were thought to be still fetching, but a drain of 30 s changes nothing. It is back as `TestLinksThatJamJustAfterTheirNodesHaveJoinedLoseNoVotes`, on three seeds, and is **expected to fail**. |
+| A removed key's accomplices were most of the old nodes, and became newcomers. | The jury is a new rule, but what it lets through had no test. *Run:* the forged block is taken in all three cases. It is back as `TestMostOfTheOldPeersCannotExtendARemovedKeyThoughTheyRemoveItToo`, and is **expected to fail**. The random test of members keeps its newcomers. |
+| One slow sentry must bring 50% of the blocks that fit. Its author had first asked for 70%. | 70% again. It passes, with 58 to 62 of 78. |
+| Peers that refuse pulls may slow catch-up by 10%. Its author had first allowed 5%. | 5% again. It passes, with 4.7% in virtual time. |
+
+### They follow a new rule
+
+| change | verdict |
+| --- | --- |
+| The checker and the simulated operator take an even split of six or more for the loss of most. One story and two of the operator's cases follow. | They match the node's rule, and excuse only waiting. A new story still demands readiness through ready peers alone. But the promise is weaker: after half the nodes die at once, a restart needs `force-ready`. The case "two stayed ready, and need a third" has no successor. |
+| The simulated operator counts no ready peer if as many are outnumbered. | It follows the start's jury, and has no case of its own. |
+| Two scenes of subnets force their survivors ready first. | Right: they had relied on a minority's first seconds. The starting node is judged as before. |
+| A network of one restarts in 3 to 3.5 s, not in under 1 s. | A stated cost of waiting for callers, and bounded on both sides. |
+| Two tests of owed votes make their node lag, and an unready node with CPU to spare must get no old vote. | Right: no release had promised those votes, and they broke the promise on a vote's age. *Run:* without lag, a node that joins after 15 s misses 721 of 2,000. But the votes from before its start are still owed, so `TestASlowStartWithCPUToSpareLosesNoVoteFromJustBeforeIt` keeps that half. |
+| `TestAnArchiveThatOneStreamReadsIsNotRepeatedToTheOthers` opens a stream first. | Right: a live block that nobody asked for may be a confirmed sibling. *Run:* without the stream, it comes as a `possible` conflict and repeat. That is among the known issues. |
+| `TestAnEntryFitsInWhatARetainedBlockMayCost` saves its blocks before it measures. | Right, with the same limit: an entry now shares the store's header. It does not measure entries whose block is not held, and its 413 bytes for a replica are a constant. |
+| Tests of the store's shares give a key its peers' backing. The random one calls a block late by its age alone, and prunes before each crash. | They follow the new division, and two marks became exact counts. They no longer catch a lie about age, or cover a crash before the lists are durable. What an accomplice gains is a known issue. |
+| `TestARetiredKeysLastBlocksNeedNoBacking` became a test of histories that fit. | *Run:* with no peer's word, the key now gets none of those seven blocks. The new test demands a whole history, from three starting points. |
+| An old sibling of a retired key comes in the 30 minutes after its hour. | A stated cost. A fresh one is refused, and so is any after that. |
+| A deleted key stays a former one, and `TestAForgottenKeysReaderGetsItsBlocks` removes its key in that way. | Right: no node forgets a key any more. A joiner that never listed it has its own mark. |
+| A relay that seemed alone needed one other relay among 50 members, then five, and now 15. The test of replays shows it some. | A cost of the bound on the mean. Both sides are asserted, but not where between them the relay goes on. *Run:* without other relays, the replays stop at a quarter of the bound and test nothing. |
+| A late block has had 2.4 s, not 3 s, when a younger one comes. | Right. *Run:* at 3 s the younger one waits, and still comes at an age of 9.4 s. |
+| The tests' nodes may return `ErrUnacknowledged` from `Close`. | It follows the new wait for readers. Programs must make the same change. |
+| The test of a failed transaction around a restart has no second node. | Narrower, since CometBFT's own mempools can repeat such a transaction. The manual says so. |
+
+### Seeds and marks
+
+| change | verdict |
+| --- | --- |
+| 59100688, 59101367 and 59300037f became open. | Honest marks: they are traced to a listed bug. |
+| 77102800 left the open seeds and came back, and the test of its fix has a mark. | Right: the fix allowed a false confirmation, and was undone. |
+| 1882, 142001459f, 62000810a and 99300846f must pass, as must four seeds of large streamed blocks. | Stricter. |
+| 2034 moved among the schedules that pass only by timing. | It may still only be late. *Run:* it passes. |
+| Of two tests of a lost disk, one is left. Of two of a changed hash, one is left. | Each keeps the stricter demand. |
+| Tests of a recovered downlink and of validators as replicas were split. | Stricter: the scenes that were fixed must pass, and the others keep their marks. |
+| Simulated dial-backs come from another port. | Closer to a real network. Only routers that filter by address let them in. |
+| The delivery model, a removal behind a partition, a half-sent run, the rate of handshakes and the text of a cursor | Stricter, or as strict. The old text is still pinned. |
+| The quiet voter's test runs for a minute, and spares its first 20 s. | Another scene. *Run:* the old one passes too. |

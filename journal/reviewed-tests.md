@@ -90,7 +90,7 @@ Now a held replacement ends the excuse. `TestBesideAHeldVersionOnlyAnUnreplacedP
 
 ## Since `a653a851`
 
-Another model read these, and wrote none of them. It went commit by commit up to `d776f49a`, so it also saw tests that were added and then changed or deleted.
+Another model read these, and wrote none of them. It went commit by commit up to `d7fc1695`, so it also saw tests that were added and then changed or deleted.
 *Run* here means that it ran the old form of a test on the new code.
 
 ### Loosened, and restored
@@ -130,6 +130,7 @@ Another model read these, and wrote none of them. It went commit by commit up to
 | 77102800 left the open seeds and came back, and the test of its fix has a mark. | Right: the fix allowed a false confirmation, and was undone. |
 | 1882, 142001459f, 62000810a and 99300846f must pass, as must four seeds of large streamed blocks. | Stricter. |
 | 2034 moved among the schedules that pass only by timing. | It may still only be late. *Run:* it passes. |
+| 77300033f had to pass, and moved there too. 151500047s became open. | Honest marks, and both are traced. But the first is a step back: it now has a block after 12.8 s, and no longer guards the fix for dead holders that were asked in turn. |
 | Of two tests of a lost disk, one is left. Of two of a changed hash, one is left. | Each keeps the stricter demand. |
 | Tests of a recovered downlink and of validators as replicas were split. | Stricter: the scenes that were fixed must pass, and the others keep their marks. |
 | Simulated dial-backs come from another port. | Closer to a real network. Only routers that filter by address let them in. |

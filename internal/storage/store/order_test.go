@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -67,4 +68,14 @@ func TestAPeersDowntimeMakesNoBlockOlderThanItsParent(t *testing.T) {
 	chain[1].Age, chain[1].Downtime = time.Second, 3*time.Hour
 	st.Save(t, s, time.Minute, chain[1])
 	wantEqual(t, "the downtime", s.Downtime(chain[1].Header), 59*time.Second)
+}
+
+func TestAPeersDowntimeMakesNoBlockOlderThanItsRival(t *testing.T) {
+	knownbug.Expect(t, "the downtime is 3h0m0s")
+	s, first := st.Open(t, memfs.New()), st.Chain(st.Alice, 1)[0]
+	st.Save(t, s, 0, first)
+	rival := st.Block(st.Alice, 1, first.Header.Prev, []byte("rival"))
+	rival.Age, rival.Downtime = time.Second, 3*time.Hour
+	st.Save(t, s, time.Minute, rival)
+	wantEqual(t, "the downtime", s.Downtime(rival.Header), 59*time.Second)
 }

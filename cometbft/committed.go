@@ -30,7 +30,8 @@ func idOf(tx types.Tx) txID {
 }
 
 type outcome struct {
-	until int64 // in Unix seconds
+	height int64
+	until  int64 // in Unix seconds
 	// uncached says that it has succeeded, and so would be in the mempool's cache but for a restart.
 	uncached bool
 }
@@ -64,7 +65,7 @@ func (c *committed) read(blocks blockStore, results state.Store) {
 		}
 		for i, tx := range block.Txs {
 			if id, until := idOf(tx), at.Add(topicMemory).Unix(); c.txs[id].until < until {
-				c.txs[id] = outcome{until, succeeded(i)}
+				c.txs[id] = outcome{height, until, succeeded(i)}
 			}
 		}
 		if block.Time.Before(at) { // a block's time is that of its parent's commit
@@ -82,8 +83,10 @@ func (c *committed) find(tx []byte) (o outcome, found bool) {
 	return o, o.until >= time.Now().Unix()
 }
 
-// wouldBeCached is for transactions from peers, which are refused only where CometBFT would: one may be sent again on purpose.
-func (c *committed) wouldBeCached(tx []byte) bool {
+// isStale is for a transaction from a peer, which may have been sent again on purpose. So it is refused only where CometBFT
+// would but for a restart, or if the peer has yet to get to its block, at which the peer's own mempool will drop it.
+func (c *committed) isStale(tx []byte, peerHeight int64) bool {
 	o, found := c.find(tx)
-	return found && o.uncached
+	age := topicMemory - time.Until(time.Unix(o.until+1, 0))
+	return found && (o.uncached || peerHeight < o.height && age > heightsKnownAfter)
 }

@@ -43,5 +43,6 @@ func (n *Node) Swap() { n.peers.refill(true) }
 
 const (
 	CatchUpService, PeerService, LightService = catchUpService, peerService, lightService
+	HeightsKnownAfter                         = heightsKnownAfter
 	PositionsFile                             = positionsFile
 )

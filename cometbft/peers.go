@@ -25,6 +25,8 @@ const (
 	peerService = "cometbft.peer.1"
 	// statusPause is how often peers are asked for their heights, besides after each block.
 	statusPause = 2 * time.Second
+	// heightsKnownAfter a commit, each peer that has the block has said so.
+	heightsKnownAfter = statusPause + time.Second
 	// A node that is short of peers searches at pauses that double between these.
 	minSearchPause, maxSearchPause = 250 * time.Millisecond, 8 * time.Second
 	// Peers are swapped about once a minute. Otherwise the sides of a long partition would keep to themselves after it.
@@ -217,7 +219,8 @@ func (ps *peers) receive(p *streamPeer, channel byte, data []byte) (err error) {
 	case *blocksyncpb.BlockResponse, *statesyncpb.SnapshotsResponse:
 		p.supplies.Store(true)
 	case *mempoolpb.Txs: // a peer that lags may have taken them from the topic
-		if m.Txs = slices.DeleteFunc(m.Txs, ps.committed.wouldBeCached); len(m.Txs) == 0 {
+		ps.committed.read(ps.comet.BlockStore(), nil)
+		if m.Txs = slices.DeleteFunc(m.Txs, func(tx []byte) bool { return ps.committed.isStale(tx, p.GetHeight()) }); len(m.Txs) == 0 {
 			return nil
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/blocksync"
 	"github.com/cometbft/cometbft/libs/log"
@@ -88,6 +89,25 @@ func TestAPeerBringsNoCommittedTransactionBackAfterARestart(t *testing.T) {
 	must(t, c.nodes.Stop())
 	c.start(0)
 	c.await(0, 1, nil)
+	c.sendAgain(lagging, "first")
+}
+
+// A node that was paused takes from the topic what the others have long committed.
+func TestAPeerThatLagsBringsNoFailedTransactionBack(t *testing.T) {
+	c := planChain(t, 2, testnet.Plan{Validators: 1})
+	c.start(0)
+	c.await(0, 1, nil)
+	lagging := c.plain(1)
+	c.submit(0, "validator/nobody=1")
+	nodetest.Until(t, "it is committed", func() bool { return len(c.committed(0)) > 0 })
+	c.await(0, 2, nil)
+	time.Sleep(cometbft.HeightsKnownAfter + 2*time.Second)
+	c.sendAgain(lagging, "validator/nobody")
+}
+
+// sendAgain has a peer that tells of no block send a committed transaction to node 0, and then a new one.
+func (c *chain) sendAgain(lagging *larkcast.Node, first string) {
+	t := c.t
 	var stream larkcast.PeerConn
 	nodetest.Until(t, "the node takes peers", func() bool {
 		var err error
@@ -99,13 +119,13 @@ func TestAPeerBringsNoCommittedTransactionBackAfterARestart(t *testing.T) {
 	peer.SetLogger(log.NewNopLogger())
 	must(t, peer.Start())
 	defer func() { _ = peer.Stop() }() // it may have stopped itself
-	for _, tx := range []string{"first=1", "second=2"} {
+	for _, tx := range []string{first + "=1", "second=2"} {
 		data, err := (&mempoolpb.Txs{Txs: [][]byte{[]byte(tx)}}).Wrap().(*mempoolpb.Message).Marshal()
 		must(t, err)
 		peer.Send(mempool.MempoolChannel, data)
 	}
 	c.awaitValue(0, "second", "2")
-	if got := c.committed(0); !slices.Equal(got, []string{"first", "second"}) {
+	if got := c.committed(0); !slices.Equal(got, []string{first, "second"}) {
 		t.Errorf("the chain has %v", got)
 	}
 }

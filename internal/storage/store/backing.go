@@ -38,6 +38,7 @@ type Holding struct {
 type Backing struct {
 	Most, One Holding
 	End       uint64 // of the history, by peers with any room
+	Bytes     int64  // of the blocks from this node's base on, at the least, or zero if no peer's part tells
 }
 
 // tenure is a key's time in a list so short that its equal part was over an eighth of the room.
@@ -132,7 +133,7 @@ func (p *space) backed(h *history, header *block.Header, published time.Duration
 		return true
 	}
 	// A part of a history that can never be finished would only take the producers' room.
-	rest, waiting := h.bytesLacking(header, b.End), held-h.bytes-blocklog.Footprint(header)
+	rest, waiting := h.bytesLacking(header, b), held-h.bytes-blocklog.Footprint(header)
 	fits := header.Seq <= b.End && !h.hasOther(header) && rest <= float64(free+waiting-room/minSegments)
 	// A closed key that was never removed here had a part that the node cannot know. No single peer can lengthen its history.
 	if h.closed && h.removal.Ceiling == 0 {
@@ -144,8 +145,12 @@ func (p *space) backed(h *history, header *block.Header, published time.Duration
 	})
 }
 
-// bytesLacking estimates what a history would still lack through a number, if it had one more block. Its blocks give the size.
-func (h *history) bytesLacking(header *block.Header, end uint64) float64 {
-	lacking := end - min(end, h.beginsAfter().Seq+h.numbers+1)
-	return float64(lacking) * float64(h.bytes+blocklog.Footprint(header)) / float64(h.numbers+1)
+// bytesLacking estimates what a history would still lack if it had one more block. It errs low, since a refusal can strand blocks.
+func (h *history) bytesLacking(header *block.Header, b Backing) float64 {
+	size := blocklog.Footprint(header)
+	if b.Bytes > 0 {
+		return float64(b.Bytes - h.bytes - size)
+	}
+	lacking := b.End - min(b.End, h.beginsAfter().Seq+h.numbers+1)
+	return float64(lacking) * min(float64(size), float64(h.bytes+size)/float64(h.numbers+1))
 }

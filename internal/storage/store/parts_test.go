@@ -175,3 +175,23 @@ func TestAnAddedKeyLeavesRoomForTheOthersEarlierBlocks(t *testing.T) {
 	s.SetBacking(st.Bob, store.Backing{Most: peerWith(t, st.Bob, 35)})
 	wantEqual(t, "the first key's blocks", taken(s, st.Bob), 35)
 }
+
+func TestLargeBlocksOfARetiredKeyKeepOutNoneOfItsSmallOnes(t *testing.T) {
+	s := returner(t, 40)
+	s.SetBacking(st.Alice, store.Backing{End: 140})
+	for range 100 {
+		st.Save(t, s, time.Second, next(s, st.Alice, 100))
+	}
+}
+
+func TestSmallBlocksLetNoRetiredHistoryFillAStoreThatItCannotFit(t *testing.T) {
+	s := roomFor60(t, memfs.New())
+	s.SetProducers(1, onlyBob, st.Alice)
+	s.SetBacking(st.Alice, store.Backing{End: 270, Bytes: 70 * 100_000})
+	for range 200 {
+		st.Save(t, s, time.Second, next(s, st.Alice, 100))
+	}
+	if large := taken(s, st.Alice); large > 30 {
+		t.Errorf("the key has %d large blocks, which is over half of the room", large)
+	}
+}

@@ -18,12 +18,16 @@ func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
 	var (
 		b     store.Backing
 		parts []uint8
+		sizes []int64
 	)
 	for _, cl := range tb.Claims(l) {
 		// A peer that has yet to remove the key lets it go on, so what it holds is no finished history.
 		witness := cl.Witnesses(l) && (cl.Closed || !l.Closed())
 		if witness {
 			b.End = max(b.End, cl.Last())
+		}
+		if witness && cl.Part > 1 && cl.Base >= l.Base {
+			sizes = append(sizes, int64(min(cl.RoomKiB, 1<<40)<<10/store.WholeRoom)*int64(cl.Part-1))
 		}
 		if cl.Part == 0 || !tb.node.Store.Matches(cl.RoomKiB) {
 			continue
@@ -34,6 +38,9 @@ func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
 		if respondents.Has(cl.Row) {
 			parts = append(parts, cl.Part)
 		}
+	}
+	if slices.Sort(sizes); len(sizes) > 0 {
+		b.Bytes = sizes[(len(sizes)-1)/2]
 	}
 	if l.Retired != nil {
 		b.End = l.Retired.Seq

@@ -97,7 +97,8 @@ func (lm *Limiter) ShareDisk() {
 func (lm *Limiter) Back(l *logs.Log, b store.Backing) {
 	use := lm.usages.Of(l)
 	old := use.backing
-	if use.backing = (store.Backing{Most: cmp.Or(b.Most, old.Most), One: cmp.Or(b.One, old.One), End: cmp.Or(b.End, old.End)}); use.backing == old {
+	use.backing = store.Backing{Most: cmp.Or(b.Most, old.Most), One: cmp.Or(b.One, old.One), End: cmp.Or(b.End, old.End), Bytes: cmp.Or(b.Bytes, old.Bytes)}
+	if use.backing == old {
 		return
 	}
 	lm.node.Store.SetBacking(l.Key, use.backing)

@@ -1,6 +1,6 @@
 # False downtime hid a sibling that has no parent
 
-**Found by** an independent tester (a model). **Open.**
+**Found by** an independent tester (a model).
 
 ## How it showed
 
@@ -12,13 +12,13 @@ Only [a held parent](slow-boot-clock-hides-a-sibling.md) bounded the downtime th
 
 ## Fix
 
-Not yet applied: in `boundDowntime`, let a held rival bound it too, unless that is a replacement. With that the tester's case and the test pass. The fault suite was not run on it.
+A held rival bounds it too, unless that is a replacement.
 
 ## Test
 
-`TestAPeersDowntimeMakesNoBlockOlderThanItsRival` is expected to fail.
+`TestAPeersDowntimeMakesNoBlockOlderThanItsRival`.
 
-## That fix's cost, and what it leaves
+## Cost, and what is left
 
 A block that has truly expired comes as a sibling if its number was lately signed again.
 The false downtime still stands on a node that holds neither a recent parent nor a recent rival when it saves the block. To that node it looks just like an expired fork.

@@ -133,11 +133,15 @@ func (s *Store) KnowsDowntime(h *block.Header) bool {
 }
 
 // boundDowntime keeps a new block from being older than its parent, since its holders' wall clocks may have been wrong.
+// The same goes for a rival, unless that is a replacement. The block may truly be older, but readers then only get one sibling more.
 func (s *Store) boundDowntime(e *entry) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, parent := range s.index.of(e.Header.Producer).versions(e.Header.Seq - 1) {
-		if early := s.index.published(parent) - s.index.published(e); early > 0 && e.Header.Follows(parent.Header) {
+	h, seq := s.index.of(e.Header.Producer), e.Header.Seq
+	for _, other := range slices.Concat(h.versions(seq-1), h.versions(seq)) {
+		parent := other.Header.Seq < seq && e.Header.Follows(other.Header)
+		rival := other.Header.Seq == seq && other.Header.Hash != e.Header.Hash && !other.Header.Replaces
+		if early := s.index.published(other) - s.index.published(e); early > 0 && (parent || rival) {
 			e.Downtime = max(0, e.Downtime-early)
 		}
 	}

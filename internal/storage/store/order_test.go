@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -71,7 +70,6 @@ func TestAPeersDowntimeMakesNoBlockOlderThanItsParent(t *testing.T) {
 }
 
 func TestAPeersDowntimeMakesNoBlockOlderThanItsRival(t *testing.T) {
-	knownbug.Expect(t, "the downtime is 3h0m0s")
 	s, first := st.Open(t, memfs.New()), st.Chain(st.Alice, 1)[0]
 	st.Save(t, s, 0, first)
 	rival := st.Block(st.Alice, 1, first.Header.Prev, []byte("rival"))

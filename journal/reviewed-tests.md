@@ -136,3 +136,7 @@ Another model read these, and wrote none of them. It went commit by commit up to
 | Simulated dial-backs come from another port. | Closer to a real network. Only routers that filter by address let them in. |
 | The delivery model, a removal behind a partition, a half-sent run, the rate of handshakes and the text of a cursor | Stricter, or as strict. The old text is still pinned. |
 | The quiet voter's test runs for a minute, and spares its first 20 s. | Another scene. *Run:* the old one passes too. |
+
+## Not yet read by a second reader
+
+`TestRetentionThroughRandomFaults` demanded readiness of a node that starts while over half of all nodes are away, which the rule on cut-off minorities forbids. Seeds 21 and 57 failed on that. Its operator now forces such a node, and every later demand stands.

@@ -203,12 +203,23 @@ func TestABlockWhoseHoldersAreStoppedForLongAfterItsKeysRemovalSpreads(t *testin
 
 func TestWhatOnlyARemovedKeysOwnNodeHoldsStaysInThePool(t *testing.T) {
 	t.Parallel()
-	w := tightWorld(t, 5, 1)
-	w.setNetwork(w.nodes[1:], replacing(w.nodes[1]))
+	wantOnlyThePoolTaken(t, 0)
+}
+
+func TestWhatARemovedKeyHasLeftWithTooFewReplicasStaysInThePool(t *testing.T) {
+	t.Parallel()
+	wantOnlyThePoolTaken(t, 1)
+}
+
+// wantOnlyThePoolTaken has a key and some other nodes hear late of its removal.
+func wantOnlyThePoolTaken(t *testing.T, others int) {
+	w := tightWorld(t, 5+others, 1)
+	w.setNetwork(w.nodes[1:5], replacing(w.nodes[1]))
 	for range 80 {
 		w.nodes[0].answer(w.body(tightBlock), 0)
 	}
-	w.setNetwork(w.nodes[:1], func(*network.Network) {})
+	w.run(time.Duration(others) * 30 * time.Second)
+	w.setNetwork(append(w.nodes[:1:1], w.nodes[5:]...), func(*network.Network) {})
 	w.run(time.Minute)
 	if own, held := w.nodes[0].Store.Count(w.nodes[0].key), w.nodes[1].Store.Count(w.nodes[0].key); own != 80 || held > 100/8*5/4 {
 		t.Errorf("of the key's %d blocks, the new producer's node holds %d", own, held)

@@ -1,6 +1,7 @@
 package heads
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
@@ -16,9 +17,10 @@ func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
 		return
 	}
 	var (
-		b     store.Backing
-		parts []uint8
-		sizes []int64
+		b        store.Backing
+		parts    []uint8
+		sizes    []int64
+		replicas []store.Holding
 	)
 	for _, cl := range tb.Claims(l) {
 		// A peer that has yet to remove the key lets it go on, so what it holds is no finished history.
@@ -32,12 +34,20 @@ func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
 		if cl.Part == 0 || !tb.node.Store.Matches(cl.RoomKiB) {
 			continue
 		}
-		if witness && !cl.FromSigner(l) && cl.Part > b.One.Part { // what only its signer holds has not been confirmed
-			b.One = store.Holding{Through: cl.Last(), Part: cl.Part}
+		if witness && !cl.FromSigner(l) {
+			replicas = append(replicas, store.Holding{Through: cl.Last(), Part: cl.Part})
 		}
 		if respondents.Has(cl.Row) {
 			parts = append(parts, cl.Part)
 		}
+	}
+	needed := 1
+	if l.Closed() && l.Retired == nil { // what a removed key has left with fewer cannot have been confirmed
+		needed = max(1, tb.node.Network.Confirmations)
+	}
+	if len(replicas) >= needed {
+		slices.SortStableFunc(replicas, func(a, b store.Holding) int { return cmp.Compare(b.Part, a.Part) })
+		b.One = replicas[needed-1]
 	}
 	if slices.Sort(sizes); len(sizes) > 0 {
 		b.Bytes = sizes[(len(sizes)-1)/2]

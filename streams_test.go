@@ -21,17 +21,19 @@ import (
 func twoPeers(t *testing.T) []*nodetest.Member {
 	t.Helper()
 	m := nodetest.New(t, 2).Members
-	m[0].Start()
-	awaitPeer(t, m[1].Start())
+	awaitPeers(t, m[0].Start(), m[1].Start())
 	return m
 }
 
-func awaitPeer(t *testing.T, m *nodetest.Member) {
+// awaitPeers waits until each node has a peer. The caller of a handshake has its session before the other end does.
+func awaitPeers(t *testing.T, nodes ...*nodetest.Member) {
 	t.Helper()
-	nodetest.Until(t, "the node has a peer", func() bool {
-		peers, _ := m.Peers()
-		return len(peers) > 0
-	})
+	for _, m := range nodes {
+		nodetest.Until(t, "the node has a peer", func() bool {
+			peers, _ := m.Peers()
+			return len(peers) > 0
+		})
+	}
 }
 
 // offer serves each stream of a service on a goroutine of its own, and then closes it.
@@ -194,7 +196,7 @@ func TestADialReachesAPeerThatHasRestarted(t *testing.T) {
 		m[1].Muted.Store(crash)
 		nodetest.Must(t, m[1].Close())
 		m[1].Muted.Store(false)
-		awaitPeer(t, m[1].Start())
+		awaitPeers(t, m[1].Start(), m[0])
 		if _, err := io.ReadAll(open); !errors.Is(err, larkcast.ErrUnreachable) {
 			t.Errorf("a stream of the last run ended with %v", err)
 		}

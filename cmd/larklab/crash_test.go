@@ -40,6 +40,19 @@ func TestCrashes(t *testing.T) {
 	if *fullCrashes {
 		o = ordeal{nodes: 16, producers: 4, largestBlock: 1_500_000, kills: 200, duration: 150 * time.Second, freeze: time.Minute}
 	}
+	// If processes start slowly, the outages overlap, and so few nodes are up that nothing can be confirmed.
+	// Such a round is held to every promise too, but it is no evidence, so another follows.
+	for round := 1; !o.run(t) && !t.Failed(); round++ {
+		if round == mostRounds {
+			t.Fatalf("none of %d rounds had enough load, and a block confirmed in its freeze", round)
+		}
+	}
+}
+
+const mostRounds = 5
+
+// run checks one round, and reports whether it confirmed enough blocks to prove anything.
+func (o ordeal) run(t *testing.T) (evidence bool) {
 	s, err := scenario.Parse("crashes", fmt.Appendf(nil, `
 		seed = %d
 		nodes = %d
@@ -99,14 +112,12 @@ func TestCrashes(t *testing.T) {
 	if kills := len(appKills) + steps(whole, plan.Kill); kills != o.kills || steps(whole, plan.Resume) != 1 {
 		t.Errorf("there were %d kills and %d freezes", kills, steps(whole, plan.Resume))
 	}
-	if result.Publishes.Confirmed < len(p.Slots)/5 {
-		t.Errorf("too little load to prove anything: %+v", result.Publishes)
-	}
-	o.checkFreeze(t, whole, frozen)
+	missed := o.checkFreeze(t, whole, frozen)
 	for node, path := range logs {
 		checkLog(t, fmt.Sprint("the application of node ", node), path, whole)
 	}
 	t.Logf("%d kills, %d of them of the application; %+v", o.kills, len(appKills), result.Publishes)
+	return missed > 0 && result.Publishes.Confirmed >= len(p.Slots)/5
 }
 
 // draw adds the kills of nodes to the plan. In turn they hit a producer, the application, a relay and
@@ -151,14 +162,15 @@ func steps(r *record.Record, step plan.Step) (count int) {
 	return count
 }
 
-// checkFreeze holds that the node stood still while blocks were confirmed, and that the same process got ready again.
-func (o ordeal) checkFreeze(t *testing.T, whole *record.Record, frozen int) {
+// checkFreeze holds that the node stood still, and that the same process got ready again.
+// It returns how many of the blocks that were published meanwhile have been confirmed.
+func (o ordeal) checkFreeze(t *testing.T, whole *record.Record, frozen int) (missed int) {
 	n := whole.Nodes[frozen]
 	if len(n.History) != 2 || n.History[0].Do != plan.Pause || n.History[1].Do != plan.Resume {
 		t.Fatalf("the frozen node's history is %+v", n.History)
 	}
 	from, to := n.History[0].At+o.freeze/3, n.History[1].At // the signal may take a while on a busy machine
-	during, missed := func(at time.Duration) bool { return from < at && at < to }, 0
+	during := func(at time.Duration) bool { return from < at && at < to }
 	for _, producer := range whole.Nodes {
 		for _, p := range producer.Publishes {
 			if p.Confirmed && during(p.At) {
@@ -166,13 +178,14 @@ func (o ordeal) checkFreeze(t *testing.T, whole *record.Record, frozen int) {
 			}
 		}
 	}
-	if missed == 0 || slices.ContainsFunc(n.Saves, func(s record.Save) bool { return during(s.At) }) {
-		t.Errorf("the freeze proves nothing: %d blocks were confirmed in it, or the node went on saving", missed)
+	if slices.ContainsFunc(n.Saves, func(s record.Save) bool { return during(s.At) }) {
+		t.Error("the frozen node went on saving")
 	}
 	last := n.Readiness[len(n.Readiness)-1]
 	if t.Logf("frozen for %v, missing at least %d blocks", to-n.History[0].At, missed); !last.Ready {
 		t.Error("the frozen node is not ready in the end")
 	}
+	return missed
 }
 
 // checkLog compares an application's log with what the publishing clients sent and were told.

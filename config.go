@@ -56,7 +56,7 @@ type Config struct {
 	// host's default if -1. Small buffers lose the ends of bursts, which then need repair.
 	SocketBuffer int
 	// DiskLimit is the most bytes that blocks may take, or 0 for the whole disk. At the limit the node
-	// says so and stops saving.
+	// says so and stops saving, but for blocks that fill a hole.
 	DiskLimit int64
 	// Checkpoint makes the node's history begin after a cursor, and not at the oldest block that its
 	// peers retain. It never moves a history back. Each position counts only once a header that is signed

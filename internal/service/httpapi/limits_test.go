@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"runtime/metrics"
 	"strings"
 	"testing"
 	"time"
@@ -56,11 +57,12 @@ func answerOn(t *testing.T, c net.Conn, status int) []byte {
 	return body
 }
 
+// liveMiB returns what a collection finds in use. The heap's size would add the garbage that the server has made since.
 func liveMiB() int {
 	runtime.GC()
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc >> 20)
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	return int(live[0].Value.Uint64() >> 20)
 }
 
 func TestStalledUploadsTakeBoundedMemoryAndShutNobodyOut(t *testing.T) {

@@ -23,8 +23,7 @@ The tester's script holds with two outages and with eight.
 ## A bug in the fix
 
 Its tester (a model) began one outage at the end of a block of 600 KB, and then published 16 MB. That took 13 s, since the limit followed the load too slowly.
-A limit that rests on one silence now ends once it has been full for 5 s. `TestOneOutageMakesNoFarLargerBlockLate` failed without that.
-After two such outages in a row it stays, and so large a block would be late: the node has then seen just what a real guard shows.
+Ending a limit that had been full for 5 s mended `TestOneOutageMakesNoFarLargerBlockLate`, but [tripped real guards](real-guard-makes-blocks-late.md). The limit now follows the blocks that are due.
 
 ## Options that were not built
 

@@ -1,7 +1,39 @@
-# Behind a flood guard with a small burst, blocks are late
+# Behind a guard with a small burst, blocks were late
 
-**Found by** the tester of an earlier fix, a model, on real processes. **Open:** no fix has been tried.
+**Found by** an independent tester (a model), on real nodes. The first cause was in no release.
 
-With a burst of 500 packets, up to half of 20 blocks took over 10 s, and one 35 s. That began with `71196237`, which ends a guard's first limit when it stays full. Catching up after the bar probably does just that, so the guard trips again. It is not traced.
+## How it showed
 
-With bursts of 200 to 300 the node got at most 3 of 20 blocks and a fifth of the votes, before that commit too.
+The guard barred a node for 5 s after a burst of 500 packets. Of 20 blocks, 2 to 10 took over 10 s, and up to 35 s. With a burst of 300 the node got 3 of them, and 22% of the votes.
+
+## Causes
+
+1. A limit ended once it had been full for 5 s, so that [a wrong one](outages-throttle-a-sound-downlink.md#a-bug-in-the-fix) would not delay a large block. The backlog after a real bar fills it for that long.
+2. Bursts of up to 360 packets were ignored, and so were trains. But the start's trains trip such a guard first.
+3. The node still claimed a fast uplink, so it was chosen as a relay, and handoffs are not paced. The push could also begin with 250 ms of the limit at once.
+
+## Fix
+
+The early end is deleted. A limit is instead at least twice the rate of the blocks that were just published, which the node knows from their headers. That holds for the limit of five minutes too, so two outages in a row no longer make a large block late.
+
+Trains count as bursts, from 80 packets, but not towards the limit's rate, which is no lower than before. A guarded node claims no more uplink than its limit, and advises the least burst. Relays of `f7e2ce67` heed both.
+
+| seven simulated nodes; the slowest block of each seed, in seconds | burst of 1,000 | 500 | 300 | 200 |
+| --- | --- | --- | --- | --- |
+| before, in 80 s | 6.7 to 13.1 | 22 to 24 | 55 to never | never |
+| causes 1 and 2, with trains in the rate, in 30 s | 8.5, 11.3 | 7.4, 13.3 | 29, never | 21, never |
+| all three, in 30 s | 2.5 to 6.5 | 2.5 | 2.5 to 7.7 | 2.3 to 6.5 |
+
+## Test
+
+`TestAGuardWithASmallBurstBreaksNoPromise` and `TestOutagesInARowMakeNoFarLargerBlockLate` failed without the fix. The tester's script holds with bursts of 500 and 300.
+
+## What is left
+
+- A bar can end within the 20 ms of a push whose relays have yet to learn of the limit. That trips the guard again, and blocks took 20 s. It happened in two of three runs of 85 s with a burst of 300, as the first limit ended.
+- With a burst of 200 at 2,500 packets a second, two of three runs tripped twice in a row. With 100, two of three tripped again and again.
+- A stripe and a train leave back to back, so a burst under 40 packets is tripped at any rate. Senders shorten their turns only where they see the tails lost, which a bar hides. `TestAGuardWhoseBurstIsUnderATrainBreaksNoPromise` is expected to fail.
+
+## Cost
+
+A node that takes an outage for a guard relays less for as long. Blocks from 100 KB can now draw that mistake, where it took 450 KB. Without such a silence nothing changes.

@@ -149,6 +149,26 @@ func TestAGuardAgainstFloodsBreaksNoPromise(t *testing.T) {
 	}
 }
 
+// A train trips these too. The backlog after the bar keeps the limit full for a long time.
+func TestAGuardWithASmallBurstBreaksNoPromise(t *testing.T) {
+	for _, burst := range []float64{200, 300, 500, 700} {
+		t.Run(fmt.Sprint(burst), func(t *testing.T) {
+			t.Parallel()
+			l := newLAN(t, 7, 1, "duration=30s")
+			l.ownLink(l.other).Down = scenario.Limits{PolicerPPS: 4000, PolicerBurst: burst, PolicerBarMs: 5000}
+			l.wantPromisesFrom(t, 0)
+		})
+	}
+}
+
+// A stripe and a train each leave back to back, at any rate: see journal/bugs/real-guard-makes-blocks-late.md.
+func TestAGuardWhoseBurstIsUnderATrainBreaksNoPromise(t *testing.T) {
+	knownbug.Expect(t, "breaks a promise")
+	l := newLAN(t, 7, 1, "duration=20s")
+	l.ownLink(l.other).Down = scenario.Limits{PolicerPPS: 4000, PolicerBurst: 30, PolicerBarMs: 5000}
+	l.wantPromisesFrom(t, 0)
+}
+
 // The node finds a guard only by tripping it, and takes no vote that is over 8 s old: see journal/bugs/udp-flood-guard.md.
 func TestAGuardThatBarsForLongerThanTheWindowLosesNoVotes(t *testing.T) {
 	knownbug.Expect(t, "breaks a promise")
@@ -184,6 +204,23 @@ func TestOneOutageMakesNoFarLargerBlockLate(t *testing.T) {
 	slots[len(slots)-1].Size = 16_000_000
 	l.Plan.Faults = []plan.Fault{{Kind: scenario.Degrade, At: slots[2].At + 35*time.Millisecond, For: 3500 * time.Millisecond, Nodes: []int{l.other}, Link: link.Conditions{Loss: &all}}}
 	l.wantPromisesFrom(t, 0)
+}
+
+// The first outage makes the node forget its trains, the second sets a limit for a minute, and the third for five.
+func TestOutagesInARowMakeNoFarLargerBlockLate(t *testing.T) {
+	for _, outages := range [][]int{{2, 6}, {2, 6, 30}} {
+		t.Run(fmt.Sprint(len(outages)), func(t *testing.T) {
+			t.Parallel()
+			duration := fmt.Sprintf("duration=%ds", 3*(slices.Max(outages)+5))
+			l, all := newLAN(t, 7, 1, duration, "blocks.size=500000", "votes.rate=50", "drain=20s"), 1.0
+			slots := l.Plan.Slots
+			slots[len(slots)-1].Size = 16_000_000
+			for _, slot := range outages {
+				l.Plan.Faults = append(l.Plan.Faults, plan.Fault{Kind: scenario.Degrade, At: slots[slot].At + 35*time.Millisecond, For: 3500 * time.Millisecond, Nodes: []int{l.other}, Link: link.Conditions{Loss: &all}})
+			}
+			l.wantPromisesFrom(t, 0)
+		})
+	}
 }
 
 func TestThePromisesHoldAgainTenSecondsAfterACutEnds(t *testing.T) {

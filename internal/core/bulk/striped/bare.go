@@ -21,6 +21,9 @@ func (n *node) adviceToGive() advice {
 	if n.behind() {
 		a.push, a.burst = barePush, min(a.burst, bareBurst)
 	}
+	if n.Uplink.Congestion().Guarded {
+		a.burst = minBurst
+	}
 	return a
 }
 

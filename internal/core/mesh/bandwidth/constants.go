@@ -154,11 +154,11 @@ const (
 	idleFactor, longestBusy = 8, 50 * time.Millisecond
 	// A guard against floods is taken to bar a node for leastBar to longestBar. A longer bar makes blocks late whatever the node does.
 	leastBar, longestBar = 2 * time.Second, 10 * time.Second
-	// What trips it is leastFlood bytes, more than any train, at burstiness times the last second's rate. Less takes more outages for a guard.
-	leastFlood, burstiness = longTrain * fullDatagram, 3
+	// What trips it is leastFlood bytes, at burstiness times the last second's rate. Less takes more outages for a guard.
+	leastFlood, burstiness = 2 * shortTrain * fullDatagram, 3
 	// Its limit is guardRoom times the rate that had come, or the load since. Less makes blocks slower, and more trips smaller guards again.
-	// The shortest lasts briefGuard, for half of which peers are told of it.
-	guardRoom, briefGuard = 2, 2 * lastingHold
+	// At least leastGuarded bytes a second count as having come. The shortest limit lasts briefGuard, for half of which peers are told of it.
+	guardRoom, leastGuarded, briefGuard = 2, 4 * wire.Mbit, 2 * lastingHold
 	// An overrun of under briefTime corrects no limit, and so long a silence is no outage.
 	briefTime = 20 * time.Millisecond
 )

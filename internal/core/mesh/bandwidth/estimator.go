@@ -36,6 +36,8 @@ type Estimator struct {
 	Full func() bool
 	// Guarded, if set, is called when peers must learn of the rates at once, or their next push may cut the node off.
 	Guarded func()
+	// Demand returns the bytes a second of the blocks that have lately been published, whether or not they have come.
+	Demand func() float64
 
 	env    *env.Env
 	table  peer.Table
@@ -99,6 +101,7 @@ func New(c Config) *Estimator {
 	e.up.sampler.period, e.down.sampler.period = upProbePeriod, downProbePeriod
 	e.up.majority, e.down.majority = upMajority, downMajority
 	e.up.cuts, e.down.cuts = "link_cuts", "link_down_cuts"
+	e.Demand = func() float64 { return 0 }
 	e.recall(c.Remembered)
 	return e
 }
@@ -141,6 +144,7 @@ func (e *Estimator) Sent(bytes int) {
 func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, waited time.Duration) {
 	e.received += bytes
 	e.noteArrival(from, carrier, bytes)
+	e.heedGuard(e.env.Now()-waited, carrier, bytes)
 	if carrier.Family() == wire.FamilyLink {
 		return // trains overflow queues on purpose
 	}
@@ -151,7 +155,6 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, wait
 	if e.underrated.add(e.env.Now(), bytes, gain*e.down.rate, underratedFor) || full {
 		e.onFull(&e.down, trainReserve/2)
 	}
-	e.heedGuard(e.env.Now()-waited, bytes)
 	e.sampleArrival(from, bytes, e.env.Now()-waited)
 	e.carried(&e.down, bytes*int(1+min(from.Skipped, fullSay)))
 }

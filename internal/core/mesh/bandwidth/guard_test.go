@@ -10,15 +10,15 @@ import (
 
 // receive has bytes come at a rate, after a pause.
 func (g *guard) receive(pause time.Duration, bytes int, rate float64) {
-	for g.add(g.at+pause, 0); bytes > 0; bytes -= fullDatagram {
-		g.add(g.at+uplink.Duration(fullDatagram, rate), fullDatagram)
+	for g.add(g.at+pause, 0, 0); bytes > 0; bytes -= fullDatagram {
+		g.add(g.at+uplink.Duration(fullDatagram, rate), fullDatagram, fullDatagram)
 	}
 }
 
 func (g *guard) barAfter(bytes int) {
 	g.receive(3*time.Second, bytes, 1000*wire.Mbit)
 	g.sent(g.at + leastBar)
-	g.add(g.at+2*leastBar, fullDatagram)
+	g.add(g.at+2*leastBar, fullDatagram, fullDatagram)
 }
 
 func TestOnlyABarAfterTheLargestBurstSetsALastingLimit(t *testing.T) {

@@ -1,20 +1,69 @@
 package votes
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
+func (w *world) setClocksBack(by time.Duration) {
+	for _, n := range w.nodes {
+		n.Skew -= by
+	}
+}
+
+// Every vote is replayed whenever its time comes again.
 func TestVotesSpreadAfterAllClocksAreSetBack(t *testing.T) {
+	for _, steps := range [][]time.Duration{{3}, {19}, {23}, {26}, {34}, {50}, {28, 50, 28, 50}, slices.Repeat([]time.Duration{21}, laps+1)} {
+		t.Run(fmt.Sprintf("%d by %d s", len(steps), steps[0]), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 3, 0)
+			n, bySecond := w.nodes[0], map[uint64][]*wire.Vote{}
+			deliver := n.intake.deliver
+			n.intake.deliver = func(v *wire.Vote, early bool) {
+				bySecond[v.Time/1e6] = append(bySecond[v.Time/1e6], v)
+				deliver(v, early)
+			}
+			cast := w.vote(w.nodes, 10, 2*time.Minute)
+			for _, step := range steps {
+				w.run(time.Second)
+				w.setClocksBack(step * time.Second)
+				for range 30 {
+					cast = append(cast, w.vote(w.nodes, 10, time.Second)...)
+					n.hear(w.nodes[1], batch(bySecond[n.window.now()/1e6]...))
+				}
+			}
+			w.run(Window)
+			w.expect(w.nodes, cast, 1)
+		})
+	}
+}
+
+func TestTheOnlyVoterIsHeardIfItStartsAfterAllClocksAreSetBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 0)
+	w.vote(w.nodes[:1], 60, time.Minute)
+	w.setClocksBack(50 * time.Second)
+	w.nodes[0].start()
+	w.run(time.Second)
+	cast := w.vote(w.nodes[:1], 20, time.Minute)
+	w.run(Window)
+	w.expect(w.nodes, cast, 1)
+}
+
+// Its voters use every lap.
+func TestVotesSpreadAfterClocksAreSetBackIntoATimeOfAnEarlierRelease(t *testing.T) {
 	knownbug.Expect(t, "were not delivered")
 	w := newWorld(t, 3, 0)
-	w.vote(w.nodes, 60, time.Minute)
-	for _, n := range w.nodes {
-		n.Skew -= 50 * time.Second
+	for old := w.nodes[2]; w.clock.Now() < time.Minute; w.run(100*time.Millisecond + time.Microsecond) {
+		w.nodes[0].hear(old, batch(old.sign(w.ballot(8), old.wall())))
 	}
-	cast := w.vote(w.nodes, 20, 2*time.Second)
+	w.setClocksBack(50 * time.Second)
+	cast := w.vote(w.nodes[2:], 20, 2*time.Second)
 	w.run(Window)
 	w.expect(w.nodes, cast, 1)
 }

@@ -12,7 +12,8 @@ import (
 type slot struct {
 	set
 	index   uint64
-	opened  env.Time
+	laps    [laps]bool          // of its votes
+	opened  env.Time            // when the latest of those began
 	stretch *stretch            // which covers it once it is forgotten
 	marks   map[*wire.Vote]mark // only for the votes that were relayed, came by express or are withheld
 

@@ -28,6 +28,9 @@ type Batches struct {
 	limit    float64 // 0 until a call has ended
 	parallel int
 	quickest time.Duration // of the calls that were answered, which a batch of any size may take
+	// smallest is the fewest items that were answered in one call, and smallestTook the quickest such call.
+	smallest     int
+	smallestTook time.Duration
 }
 
 // Size returns how many of the items that wait go into the next call.
@@ -41,13 +44,22 @@ func (b *Batches) largest() float64 { return cmp.Or(b.limit, firstBatch) }
 // Note takes the outcome of a Call. A timeout halves the batch. An answer lets it grow towards what takes three quarters
 // of the time beyond the quickest call's, and at least by one, since a judge may take as long for one item as for many. Each of the parallel calls
 // has its share in that, since the first to end may have had the judge to itself.
+// It at most doubles, unless half as many items again took under a tenth longer: votes would expire while slow calls grew.
 func (b *Batches) Note(size int, took time.Duration, err error) {
 	if errors.Is(err, errSilent) {
 		b.limit = min(b.largest(), float64(max(1, size/2)))
 	} else if err == nil {
-		b.quickest = min(cmp.Or(b.quickest, took), took)
+		if b.quickest = min(cmp.Or(b.quickest, took), took); b.smallest == 0 || size < b.smallest {
+			b.smallest, b.smallestTook = size, took
+		} else if size == b.smallest {
+			b.smallestTook = min(b.smallestTook, took)
+		}
+		most := 2 * size
+		if 2*size >= 3*b.smallest && took < b.smallestTook*11/10 {
+			most = MaxBatch
+		}
 		fits := int(min(time.Duration(size)*((Timeout-b.quickest)*3/4)/max(took-b.quickest, 1), MaxBatch))
-		aim := float64(max(size+1, min(fits, 2*size)))
+		aim := float64(max(size+1, min(fits, most)))
 		grown := min(aim, b.largest()+(aim-float64(size))/float64(max(1, b.parallel)))
 		b.limit = min(max(b.largest(), grown), MaxBatch)
 	}

@@ -71,3 +71,38 @@ func TestAQuietVoterKeepsItsPlaceDuringASlowCall(t *testing.T) {
 		time.Sleep(time.Minute) // for the calls to end
 	})
 }
+
+// Two calls of 1.5 s at a time manage 85 votes a second. Two quiet voters cast 20 each, and a loud one 200 from 2 s on.
+func TestQuietVotersLoseNothingWhileTheCallsToASlowJudgeGrow(t *testing.T) {
+	type vote struct{ voter, number, tick int }
+	synctest.Test(t, func(t *testing.T) {
+		q := New(t.Context(), Config[vote, vote]{
+			Parallel: 2, LongestPause: time.Second, Signer: func(v vote) ident.Key { return ident.Key{byte(v.voter)} },
+			Judge: func(_ context.Context, votes []vote) ([]judge.Verdict, error) {
+				time.Sleep(1500*time.Millisecond + time.Duration(len(votes))*time.Millisecond/4)
+				return make([]judge.Verdict, len(votes)), nil
+			},
+		})
+		var open []vote
+		expired := 0
+		for tick := range 300 { // of 100 ms
+			for i := range 4 + 20*min(tick/20, 1) {
+				open = append(open, vote{min(i/2, 2), i, tick})
+			}
+			var undecided []vote
+			for i, verdict := range q.Ask(open, func(i int) vote { return open[i] }, 0) {
+				if verdict != judge.Accept && tick-open[i].tick < 80 {
+					undecided = append(undecided, open[i])
+				} else if verdict != judge.Accept && open[i].voter < 2 {
+					expired++
+				}
+			}
+			open = undecided
+			time.Sleep(100 * time.Millisecond)
+		}
+		if expired > 0 {
+			t.Errorf("%d of the quiet voters' 1,200 votes have expired without a verdict", expired)
+		}
+		time.Sleep(time.Minute) // for the calls to end
+	})
+}

@@ -106,7 +106,7 @@ The cause is that a peer has one session for a key. These would end the contest,
 | Each peer stays with one twin, by a hash | Each has about half of the peers, so one lacks its quorum. With one sentry or peer, one is shut out. |
 | A session for each run | It would work, so this is not beyond a fix. But the table, referrals, introductions, dial-backs and reports of silence all name a node by 64 bits of its key, on the wire too. Receipts, quorums and bans would have to count the two as one, and peers of earlier releases would still keep only one. |
 
-So the mistake is named instead. Among three and among nine real nodes, in two runs each, both twins had the note `duplicate_key` within 1.2 s of the second's start. It is logged within about 20 s, and the shipped alerts include it.
+Their votes were [mended later](bugs/twins-shut-each-other-out.md). For the rest, the mistake is named instead. Among three and among nine real nodes, in two runs each, both twins had the note `duplicate_key` within 1.2 s of the second's start. It is logged within about 20 s, and the shipped alerts include it.
 
 ### Confirmation below a checkpoint
 

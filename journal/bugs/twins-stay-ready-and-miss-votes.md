@@ -12,7 +12,7 @@ Peers keep one session for a key, so a twin can be left with none.
 
 ## Fix
 
-Its readers get [`missed`](restart-on-a-full-link-loses-votes.md) once peers answer again. Until then it fails `/readyz`, from 5 s without an answer. Twins can still lose votes: only the silence has ended.
+Its readers get [`missed`](restart-on-a-full-link-loses-votes.md) once peers answer again. Until then it fails `/readyz`, from 5 s without an answer. [The loss itself](twins-shut-each-other-out.md) was mended later.
 
 ## Test
 

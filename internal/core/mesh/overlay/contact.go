@@ -127,6 +127,16 @@ func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) 
 	return &c.Session
 }
 
+// Retain keeps no rival across the link to a sentry, where a vote's way depends on who is in the table.
+func (h host) Retain(s *session.Session) *session.Session {
+	if h.transport.behindSentries || h.mayHide(contactOf(&s.Peer)) || s.Banned(h.env.Now()) {
+		return nil
+	}
+	c := new(contact)
+	c.Peer.Session, c.NeighbourLag, c.UpKbit, c.DownKbit = c, h.neighbourLag, s.UpKbit, s.DownKbit
+	return &c.Session
+}
+
 func (h host) Opened(s *session.Session, dialed bool) {
 	c, now := contactOf(&s.Peer), h.env.Now()
 	c.dialed, c.serial = dialed, h.roster.opened

@@ -32,6 +32,8 @@ type Peer struct {
 	Links []uint32
 	// Gone is set when the peer is forgotten. Nothing more can be sent to it.
 	Gone bool
+	// Displaced marks a node whose session another with its key has taken. It is in no table, and only its vote messages are handled.
+	Displaced bool
 	// Deaf is set while the peer is heard but answers no ping, as across a partition that works one way.
 	Deaf bool
 

@@ -142,6 +142,8 @@ func (n *node) Closed(s *session.Session) {
 	n.sessions = slices.DeleteFunc(n.sessions, func(other *session.Session) bool { return other == s })
 }
 
+func (*node) Retain(*session.Session) *session.Session { return new(session.Session) }
+
 func (*node) Admit(ident.ID, netip.AddrPort, *session.Session) *session.Session {
 	return new(session.Session)
 }

@@ -1,10 +1,12 @@
 package session_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -41,6 +43,48 @@ func TestATwinDoesNotShutTheOtherOut(t *testing.T) {
 		}
 		if least := min(heard[first], heard[second]); least < window/4 {
 			t.Fatalf("in the %v until %v, one had a peer for only %v", window, w.now, least)
+		}
+	}
+}
+
+// twinsOf has so many nodes with one key dial a peer in turn.
+func twinsOf(count int) (w *world, peer *node, twins []*node) {
+	w, peer, first := newPair()
+	for i := range count {
+		twin := w.add(fmt.Sprintf("10.0.1.%d:1", i+1), "test")
+		twin.key = first.key
+		twin.start("test")
+		twin.dial(peer)
+		w.run(100 * time.Millisecond)
+		twins = append(twins, twin)
+	}
+	return w, peer, twins
+}
+
+func TestTheLastEightRunsOfAKeyAreHeardUntilItsSessionIsClosed(t *testing.T) {
+	_, peer, twins := twinsOf(10)
+	heard := func(twin *node) bool {
+		peer.got = nil
+		peer.receive(twin.addr, twin.seal().Bytes)
+		return len(peer.got) > 0
+	}
+	for i, twin := range twins {
+		if got := heard(twin); got != (i >= 2) {
+			t.Errorf("run %d is heard: %v", i, got)
+		}
+	}
+	if peer.Close(peer.sessions[0]); slices.ContainsFunc(twins, heard) {
+		t.Error("a run is heard after the session was closed")
+	}
+}
+
+// Blocks, streams and topics need the open session: see journal/bugs/twins-shut-each-other-out.md.
+func TestAPeerKeepsASessionWithEachTwin(t *testing.T) {
+	knownbug.Expect(t, "has no session")
+	_, peer, twins := twinsOf(2)
+	for i, twin := range twins {
+		if peer.SessionAt(twin.addr) == nil {
+			t.Errorf("twin %d has no session", i)
 		}
 	}
 }

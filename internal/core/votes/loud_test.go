@@ -345,6 +345,16 @@ func wantNoLossAtATwentieth(t *testing.T, p *plan.Plan, voter int, at time.Durat
 	}
 }
 
+// A round trip of votes is more than the fallen link carries in their window.
+func TestAFallToAHundredthLosesNoVote(t *testing.T) {
+	knownbug.Expect(t, "pairs were lost")
+	p, voter := loudPlan(t, "nodes=12", "duration=3s")
+	p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: p.Nodes[voter].UpMbit / 100}})
+	if v := simulate(t, p).Votes; v.Lost > 0 {
+		t.Errorf("%d of %d pairs were lost", v.Lost, v.Pairs)
+	}
+}
+
 func fallAt(p *plan.Plan, voter int, at time.Duration) {
 	fallen := link.Conditions{UpMbit: p.Nodes[voter].UpMbit / 20}
 	p.Faults = append(p.Faults, plan.Fault{At: at, Kind: scenario.Degrade, Nodes: []int{voter}, Link: fallen})

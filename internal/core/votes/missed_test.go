@@ -143,3 +143,42 @@ func (n *node) expectToldAndDelivered(cast []string) {
 	}
 	n.w.expect([]*node{n}, cast, 1)
 }
+
+// It claims votes that reached nobody else, as the last witness of a dead voter would: see journal/bugs/liar-raises-missed-counts.md.
+func TestALyingPeerRaisesNoCountOfMissedVotes(t *testing.T) {
+	knownbug.Expect(t, "that were never cast")
+	w := newWorld(t, 6, 0)
+	w.vote(w.nodes, 20, Window)
+	census := &w.nodes[0].window.census
+	census.merge(census.latest, wire.VoterCount{Voter: tagOf(&w.nodes[1].self), Count: 1000})
+	w.run(time.Minute)
+	for _, n := range w.nodes[1:] {
+		if n.missed > 0 {
+			t.Errorf("readers were told of %d votes that were never cast", n.missed)
+		}
+	}
+}
+
+// TestANodeThatIsAwayForLittleMoreThanTheWindowLosesNoVote demands these votes: see journal/bugs/old-votes-after-a-partition.md.
+func TestNoVoteIsDeliveredAfterItsWindow(t *testing.T) {
+	knownbug.Expect(t, "were not delivered 0 times")
+	w := newWorld(t, 4, 0)
+	w.vote(w.nodes, 20, Window)
+	w.part(w.nodes[:1])
+	old := w.vote(w.nodes[1:], 20, time.Second)
+	w.run(Window)
+	w.part(nil)
+	w.run(Window)
+	w.expect(w.nodes[:1], old, 0)
+}
+
+// The votes take over twice the downlink, for four times as long as they live.
+func TestADownlinkThatIsSlowerThanTheVotesLosesNone(t *testing.T) {
+	knownbug.Expect(t, "were not delivered")
+	w := newWorld(t, 4, 0)
+	n := w.nodes[3]
+	n.choked = 11_000
+	cast := w.vote(w.nodes[:3], 100, 4*Window)
+	w.run(2 * retention)
+	n.expectToldAndDelivered(cast)
+}

@@ -35,3 +35,12 @@ The casts of the first 2 s are accepted, or about 4.5 s if the judge hangs. They
 `TestVotesThatAreCastAsTheOnlySentrysJudgeFailsSpread` is expected to fail.
 
 That time could be shorter, but not zero. A cast without `wait` is answered before the sentry has seen the vote, so the judge can fail in between. The sentry may not relay what its judge has not accepted, and the validator may reach nobody else.
+
+While the judge is down for longer than a vote lives, each way out breaks another promise:
+
+| option | what it breaks |
+| --- | --- |
+| The sentry relays its validators' votes unjudged | A deferred vote is not relayed. That judge may be what stops a double vote. |
+| Every cast behind one sentry waits for its verdict | A refused vote was never sent, but this one would spread if the judge came back in time. And a caller would cast one vote for each round trip and tick, on sound links too. |
+| The validator signs the vote again later | Its ID and time, which the caller has been given. It could also arrive twice. |
+| Nodes take older votes | The window, and only for as long as it is widened. |

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 // Lineage is the text that makes a Mark of a Position.
@@ -22,6 +24,12 @@ const (
 const (
 	afterBlock   = 'l' // the Position is the mark's
 	afterSibling = 's' // the Position is a sibling's, so the text has the mark's hash too
+)
+
+const (
+	sealSize = 3
+	// plainSize makes the 130 characters that a lineage may have without forks.
+	plainSize = 96
 )
 
 // ErrLineage is the error of text that is not a lineage.
@@ -46,7 +54,13 @@ func (m Mark) LineageAt(last Position) Lineage {
 		b = append(append(b[:0], afterSibling), m.Hash[:]...)
 	}
 	b = binary.BigEndian.AppendUint32(b, uint32(m.network)^m.checksum())
-	b = append(append(appendUvarints(b, m.Seq, uint64(len(m.ends))), m.ends...), m.anchors...)
+	b = appendUvarints(b, m.Seq, uint64(len(m.ends)))
+	if b[0] == afterBlock && m.canSeal(len(b)-1) {
+		b[len(b)-1] |= 0x80
+		b = append(b, "\x00"+m.ends+m.anchors+m.seal()...)
+	} else {
+		b = append(b, m.ends+m.anchors...)
+	}
 	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 	return Lineage(lineageText.AppendEncode([]byte{b[0]}, b[1:]))
 }
@@ -54,29 +68,46 @@ func (m Mark) LineageAt(last Position) Lineage {
 // checksum ties a lineage's network to its position: with any other position it reads as another network.
 func (p Position) checksum() uint32 { return crc32.ChecksumIEEE(p.Append(make([]byte, 0, Size))) }
 
+// seal tells a changed position from one of another network. It follows the anchors, where earlier releases take it
+// for a number that is cut short, and ignore it. A lineage that has one pads the length of its ends with a zero.
+func (p Position) seal() string {
+	return string(binary.BigEndian.AppendUint32(nil, p.checksum()|0x80808080)[:sealSize])
+}
+
+// canSeal reports whether a seal fits a lineage with some bytes before its ends, and would not complete anchors that are cut short.
+func (m Mark) canSeal(before int) bool {
+	size, t := before+len(m.ends)+len(m.anchors)+crc32.Size, m.tree()
+	return (size+1+sealSize <= plainSize || size > plainSize) && t.packAnchors(m.ends) == m.anchors
+}
+
 // unpack returns a mark that lacks its producer, after a block its hash too, and whose network is still tied to those.
-func (l Lineage) unpack() (m Mark, _ error) {
+func (l Lineage) unpack() (m Mark, seal string, _ error) {
 	b, err := lineageText.AppendDecode([]byte{l[0]}, []byte(l[1:]))
 	end := len(b) - crc32.Size
 	known := l[0] == afterBlock || l[0] == afterSibling
 	if !known || err != nil || end < 1 || crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
-		return Mark{}, ErrLineage
+		return Mark{}, "", ErrLineage
 	}
 	in := input{rest: b[1:end]}
 	if l[0] == afterSibling {
 		m.Hash = in.hash()
 	}
 	m.network, m.Seq = Network(in.uint32()), in.uvarint()
-	m.ends = string(in.bytes(in.uvarint()))
-	m.anchors = string(in.rest)
-	if in.short || m.ends == "" || !m.wellFormed() {
-		return Mark{}, ErrLineage
+	size := in.uvarint()
+	sealed := b[end-len(in.rest)-1] == 0
+	m.ends = string(in.bytes(size))
+	if m.anchors = string(in.rest); sealed {
+		m.anchors = string(in.bytes(uint64(len(in.rest)) - sealSize))
+		seal = string(in.rest)
 	}
-	return m, nil
+	if in.short || m.ends == "" || !m.wellFormed() {
+		return Mark{}, "", ErrLineage
+	}
+	return m, seal, nil
 }
 
 // Parse returns the mark that an application has stored as a position and a lineage.
-// It refuses the lineage of another number, which is left over if the application has moved its position by hand.
+// It refuses the lineage of another number or hash, which is left over if the application has moved its position by hand.
 func Parse(at Position, l Lineage) (Mark, error) {
 	switch l {
 	case "":
@@ -89,11 +120,11 @@ func Parse(at Position, l Lineage) (Mark, error) {
 	if old, ok := l.old(); ok {
 		return oldMark{Position: at, ref: ref(old), depth: old >> 32}.mark(), nil
 	}
-	m, err := l.unpack()
+	m, seal, err := l.unpack()
 	switch {
 	case err != nil:
 		return Mark{}, err
-	case at.Seq > m.Seq || l[0] == afterBlock && at.Seq < m.Seq:
+	case at.Seq > m.Seq || l[0] == afterBlock && at.Seq < m.Seq, seal != "" && at.Hash != ident.Hash{} && seal != at.seal():
 		return Mark{}, ErrNoLineage
 	case l[0] == afterBlock:
 		m.Hash = at.Hash

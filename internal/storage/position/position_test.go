@@ -60,10 +60,28 @@ func TestACutOrAlteredLineageIsRefused(t *testing.T) {
 	}
 }
 
+// unsealed is the lineage of the chain's last block, as f7e2ce67 gave it out.
+const unsealed = "lPLTMligEm2AFigoukwBRjHp-Ih7VVZ2zgcYm3pdvizr8Zmdu-kKbaIenYL24enTjPjvrlF3hxg"
+
+func TestALineageIsAcceptedOnlyBesideItsOwnHashOrNone(t *testing.T) {
+	for i := range chain {
+		m := taken(chain[:i+1]...)
+		for hash, want := range map[ident.Hash]error{m.Hash: nil, {}: nil, {1}: position.ErrNoLineage} {
+			if _, err := position.Parse(position.Position{Producer: st.Alice, Seq: m.Seq, Hash: hash}, m.Lineage()); !errors.Is(err, want) {
+				t.Errorf("block %d with the hash %v gets %v", m.Seq, hash, err)
+			}
+		}
+	}
+	own := taken(chain...)
+	if got, err := position.Parse(own.Position, unsealed); err != nil || got != own {
+		t.Errorf("a released lineage comes back as %v, %v", got, err)
+	}
+}
+
 func TestOnlyAnUneditedPositionOfThisNetworkReleasesWithoutAHeldHeader(t *testing.T) {
 	own := taken(chain...)
 	edited := func(hash ident.Hash) position.Mark {
-		m, err := position.Parse(position.Position{Producer: st.Alice, Seq: own.Seq, Hash: hash}, own.Lineage())
+		m, err := position.Parse(position.Position{Producer: st.Alice, Seq: own.Seq, Hash: hash}, unsealed)
 		st.Must(t, err)
 		return m
 	}

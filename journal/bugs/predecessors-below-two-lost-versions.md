@@ -23,6 +23,14 @@ Several of those can end at one number, so the parts of a long request now go by
 
 While such a break is inside the window, a sibling below it that peers defer or reject holds up confirmations until it is replaced. Other publishes send the same bytes as before.
 
-## What is left
+## A lost block below the break
 
-A block below the break that the producer lacks too is not waited for. Nothing that it holds names the block, so it cannot tell that from one which never existed. If a peer has it, it spreads like any sibling.
+A block below the break that the producer lacked too was not waited for. We had said that nothing names it, but the headers of damaged blocks do, and the store finds those again at each start.
+The producer now follows them down. It seeks such a block like any missing predecessor, and answers `lost_block` if nobody has it and it is not replaced (`TestALostVersionBelowAReplacedOneIsALostBlock`).
+
+## Why the rest is beyond a fix
+
+**Open** if the headers are lost too. Take a producer on an empty disk, whose peers hold its block 4 and a standby's 1 to 3. Its own 2 and 3 are lost, and have been replaced.
+In one run they descended from the block 1 that is held, and in the other from a lost one. The runs differ only in block 4's `Parent`, a hash over a body that nobody has.
+The first must confirm. Otherwise any two lost blocks would make the operator replace every number in the window. So the second does, and `TestALostVersionThatNoHeaderNamesIsALostBlock` is expected to fail.
+If a peer has such a block, it spreads like any sibling.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
@@ -301,4 +302,49 @@ func TestLostVersionsInARowExcuseNoPredecessorBelowThem(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestALostVersionBelowAReplacedOneIsALostBlock(t *testing.T) {
+	t.Parallel()
+	for name, begin := range openOrBehindASentry {
+		t.Run(name, func(t *testing.T) { wantLostBelowAReplacedVersion(t, begin(t), false) })
+	}
+}
+
+// journal/bugs/predecessors-below-two-lost-versions.md shows that the node then sees the same if no block is lost.
+func TestALostVersionThatNoHeaderNamesIsALostBlock(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "is confirmed with no copy of block 1")
+	wantLostBelowAReplacedVersion(t, newWorld(t, 5, 1), true)
+}
+
+// wantLostBelowAReplacedVersion has a producer lose its blocks 1 to 3 beside a standby's, and replace all but the first.
+func wantLostBelowAReplacedVersion(t *testing.T, w *world, headersToo bool) {
+	n, body := w.nodes[0], w.body(100)
+	w.isolate(0)
+	lost := []*block.Header{n.answer(w.body(5000), 1).Header, n.answer(w.body(5000), 2).Header, n.answer(w.body(5000), 3).Header}
+	n.answer(body, 4)
+	for i, h := range lost {
+		n.disk.Flip("0000000000000001.seg", int64(3000+5000*i))
+		if _, err := n.Store.Read(h); err == nil {
+			t.Fatal("the damage was not found")
+		}
+	}
+	w.nodes[1].branch(nil, 3)
+	w.run(time.Second)
+	w.isolate()
+	if w.run(10 * time.Second); headersToo {
+		n.restart(memfs.New())
+		w.ready(n)
+	}
+	n.replace(2)
+	n.replace(3)
+	last := n.submit(chain.Request{Seq: 4, Body: body})
+	if w.run(15 * time.Second); last.Confirmed {
+		t.Fatal("block 4 is confirmed with no copy of block 1")
+	}
+	n.wantLost(1)
+	n.replace(1)
+	w.confirm(last)
+	n.publish(100)
 }

@@ -52,6 +52,18 @@ func (ks *Keys) noteLacking(p *publisher, b *pending, from *peer.Peer, m *wire.R
 	}
 }
 
+// withLostOrphans adds the blocks below some orphans that the disk has lost in this run, if the node lacks their predecessors too.
+func (ks *Keys) withLostOrphans(p *publisher, orphans []*block.Header) []*block.Header {
+	for i := 0; i < len(orphans); i++ {
+		isParent := func(lost *block.Header) bool { return lost.Seq+1 == orphans[i].Seq && orphans[i].Follows(lost) }
+		at := slices.IndexFunc(p.damaged, isParent)
+		if at >= 0 && !ks.logs.PastWindow(orphans[i]) && !ks.logs.HoldsDownTo(p.damaged[at], p.damaged[at].Seq-1) {
+			orphans = append(orphans, p.damaged[at])
+		}
+	}
+	return orphans
+}
+
 func (b *pending) noteOrphans(orphans []*block.Header) {
 	for _, h := range orphans {
 		if !slices.ContainsFunc(b.orphans, h.SameBlock) {

@@ -18,14 +18,19 @@ No block is younger than its descendant. A header now vouches only for the block
 
 `TestAPeerThatKeepsTheHistoryFromBeforeAResetMakesNoOldPositionReleaseNewBlocks`.
 
-## Other options, and wrong guesses
+## A younger branch
 
-**Still open:** the reader's branch is the younger one, or the peer has only its last header, with no age (`TestAPositionFarAheadOnAYoungerBranchReleasesNothingOnAFullNode`).
+Ages do not tell a younger branch from descendants. So a full node now follows each of the reader's branches down through its peers' headers, 24 at a time, from the lowest block that the position names.
+That needs no room on the disk. Blocks that a branch reaches are released with proof, and those beside it stay. Nothing goes unproven while the walk advances.
+`TestAFullNodeFollowsAYoungerBranchDownAndKeepsTheBlocksBesideIt` lost two unread blocks without it.
+
+## Why the rest is beyond a fix
+
+**Still open** if no peer has shown the headers in between since the node started, and the reader's branch is the younger one, or the peer has only its last header, with no age (`TestAPositionFarAheadOnAYoungerBranchReleasesNothingOnAFullNode`).
 
 Take two runs. In both a node holds blocks 1 to 10, which fill its disk, and is away beyond the retention while a reader goes on to 100 elsewhere. In the second, that reader's 9 and 10 are other versions. The headers from 11 on have expired everywhere, and a lineage is a hash, so the node sees the same in both. If it keeps the blocks, it stays full in the first run, which is plain use: an application that acknowledges on every node and reads from one. If it drops them, it loses two in the second.
 
-Left to try: where peers still have the headers in between, walk them down from the lowest anchor. That needs no room on the disk. It helps only in the half hour between the window's end and the retention's.
-
 ## Cost
 
-A peer that gives too high an age keeps a full node's blocks until the next acknowledgement.
+A peer that gives too high an age keeps a full node's blocks until the next acknowledgement. A walk that breaks off keeps them for a minute longer.
+A node whose blocks lie beside the reader's branch stays full until the reader has taken them.

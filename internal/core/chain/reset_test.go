@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 	"github.com/larkcast/larkcast/internal/storage/stream"
@@ -46,5 +47,38 @@ func TestAFullNodeAsksItsPeersAboutAPositionAheadAndMakesRoom(t *testing.T) {
 		if w.run(window + grace + 5*time.Minute); n.Store.Base(key) <= 10 {
 			t.Errorf("after %v of silence it keeps the blocks from %d on", idle, n.Store.Base(key))
 		}
+	}
+}
+
+// The node's blocks 9 and 10 never leave it, and the reader names no number below 32.
+func TestAFullNodeFollowsAYoungerBranchDownAndKeepsTheBlocksBesideIt(t *testing.T) {
+	t.Parallel()
+	w := relayWorld(t)
+	n, other := w.nodes[4], w.nodes[1]
+	st.Must(t, n.Store.Consumers.Create("app", nil))
+	shared := other.branch(nil, 8)
+	w.spread(shared...)
+	w.isolate(n.index)
+	unread := n.branch(shared[7], 2)
+	w.run(time.Minute)
+	n.disk.SetCapacity(n.disk.Used() + 50_000)
+	n.alter = func(m wire.Message) wire.Message {
+		if m.Type() == wire.TypeHeaders {
+			return nil
+		}
+		return fetchNothing(m)
+	}
+	last := shared[7]
+	for range 92 {
+		last = other.branch(last, 1)[0]
+		w.run(100 * time.Millisecond)
+	}
+	w.isolate()
+	w.redial()
+	f := stream.Follow(other.Store, nil)
+	events(f)
+	st.Must(t, n.Store.Consumers.Ack("app", f.Cursor()))
+	if w.run(window + grace + 5*time.Minute); n.Store.Base(last.Producer) != 9 || !n.holds(unread...) {
+		t.Errorf("it keeps the blocks from %d on, and the reader lacks 9 and 10", n.Store.Base(last.Producer))
 	}
 }

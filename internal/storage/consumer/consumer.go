@@ -52,6 +52,8 @@ type Consumer struct {
 	taken map[ident.Key]position.Taken
 	// verified has, for this run, the highest block whose header, from a peer, has matched a mark.
 	verified map[ident.Key]position.Witness
+	// traces has, for this run, how far peers' headers have led down from the marks.
+	traces map[ident.Key]position.Traces
 	// moved is when the last of the marks came.
 	moved time.Duration
 	// created is zero if an earlier release made the consumer.
@@ -84,22 +86,33 @@ func (c *Consumer) Released(producer ident.Key, node Node) uint64 {
 
 func (c *Consumer) evidence(producer ident.Key, node Node) position.Evidence {
 	evidence := node.Evidence(producer)
-	evidence.Acknowledged, evidence.Verified = c.moved, c.verified[producer]
+	evidence.Now = node.Now()
+	evidence.Acknowledged, evidence.Verified, evidence.Traces = c.moved, c.verified[producer], c.traces[producer]
 	return evidence
 }
 
 // Unverified returns the numbers whose headers would let the consumer release more than it has.
+// It begins the traces, so the caller must hold a write lock.
 func (c *Consumer) Unverified(producer ident.Key, node Node, released uint64) []uint64 {
 	evidence := c.evidence(producer, node)
-	evidence.Taken = c.taken[producer]
+	evidence.Taken, c.traces[producer] = c.taken[producer], evidence.Trace(c.marks[producer])
 	return evidence.Unverified(c.marks[producer], released)
 }
 
-// Verify notes a genuine header, if the consumer's mark names it. The caller must hold a write lock.
-func (c *Consumer) Verify(h *block.Header, published time.Duration) {
+// Untraced returns the numbers whose headers would take the consumer's traces further.
+func (c *Consumer) Untraced(producer ident.Key) []uint64 { return c.traces[producer].Awaited() }
+
+// Verify notes a genuine header, if the consumer's mark names it, and reports whether it takes a trace further.
+// The caller must hold a write lock.
+func (c *Consumer) Verify(h *block.Header, published, now time.Duration, node Node) (traced bool) {
 	if h.Seq > c.verified[h.Producer].Seq && c.marks[h.Producer].Names(h) {
 		c.verified[h.Producer] = position.Witness{Seq: h.Seq, Published: published}
 	}
+	traces := c.traces[h.Producer]
+	if traced = traces.Follow(h, node.Evidence(h.Producer).History, now); traced {
+		c.traces[h.Producer] = traces
+	}
+	return traced
 }
 
 // Astray reports whether the consumer stands above held blocks, at one that may be of another network or branch.
@@ -134,6 +147,7 @@ func (c *Consumer) move(to, fallbacks []position.Mark, at time.Duration) {
 		if !m.After(c.marks[m.Producer]) {
 			delete(c.taken, m.Producer)
 			delete(c.verified, m.Producer)
+			delete(c.traces, m.Producer)
 		}
 		c.marks[m.Producer] = m
 		delete(c.fallbacks, m.Producer)
@@ -147,6 +161,7 @@ type Set map[string]*Consumer
 func newConsumer() *Consumer {
 	return &Consumer{
 		marks: position.Marks{}, fallbacks: position.Marks{}, taken: map[ident.Key]position.Taken{}, verified: map[ident.Key]position.Witness{},
+		traces: map[ident.Key]position.Traces{},
 	}
 }
 

@@ -80,6 +80,14 @@ func (m Mark) Skip(last uint64) Mark {
 	return t.Mark()
 }
 
+// Forgo returns the mark of a reader that accepts the loss of a sibling.
+// It is vague up to that number, since a cursor may give up what it has settled.
+func (m Mark) Forgo(seq uint64) Mark {
+	t := m.tree()
+	t.vague, t.siblings = max(t.vague, seq), t.siblings+1
+	return t.Mark()
+}
+
 // Began returns the number after which the reader chose to begin.
 func (m Mark) Began() uint64 { return m.tree().began }
 

@@ -109,6 +109,15 @@ func (r *Reader) Missed(end Position, lineage block.Ref) (perhaps, surely bool) 
 	return perhaps, perhaps && end.Seq > r.vague
 }
 
+// Lacks reports whether the reader has passed a block's number, since its start, and none of its branches can run through that block.
+func (r *Reader) Lacks(h *block.Header) bool {
+	p := Position{h.Producer, h.Seq, h.Hash}
+	_, surely := r.Missed(p, h.Lineage())
+	own, _ := r.namesAt(h)
+	unnamed := func(b *branch) bool { return b.low <= h.Seq && h.Seq <= b.last && b.refAt(h.Seq) == 0 }
+	return surely && !own && !r.Had(p) && !slices.ContainsFunc(r.branches, unnamed)
+}
+
 // Avoided reports whether the reader has passed a block's number, since its start, and names only other versions there.
 func (r *Reader) Avoided(h *block.Header) bool {
 	own, other := r.namesAt(h)
@@ -127,10 +136,11 @@ func (r *Reader) Unsure(h *block.Header) bool {
 }
 
 // NamesBetween reports whether the position names a block from first to last, since its start: whether it can have Avoided any there.
-func (r *Reader) NamesBetween(first, last uint64) bool {
+// The caller says if anchors count.
+func (r *Reader) NamesBetween(first, last uint64, anchors bool) bool {
 	within := func(seq uint64) bool { return r.began < seq && first <= seq && seq <= last }
 	return within(r.Seq) || slices.ContainsFunc(r.branches, func(b *branch) bool {
-		return within(b.last) || slices.ContainsFunc(b.anchors, func(a anchor) bool { return within(a.seq) })
+		return within(b.last) || anchors && slices.ContainsFunc(b.anchors, func(a anchor) bool { return within(a.seq) })
 	})
 }
 

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 // ageSlack covers the time in transit that a block's age leaves out, and the lag of a store's clock.
@@ -22,6 +24,8 @@ type Evidence struct {
 	Downtime func(time.Duration) time.Duration
 	// Verified is the highest block whose header, from a peer, has matched one of the reader's marks.
 	Verified Witness
+	Traces   Traces
+	Now      time.Duration // on the store's clock
 }
 
 // Witness is a block that a reader has taken. None of its ancestors was published after it.
@@ -42,7 +46,12 @@ func (e Evidence) judge(m Mark) []verdict {
 		saved, _ := e.History.SavedSince(e.Taken.serial)
 		near = append(near, slices.DeleteFunc(saved, func(seq uint64) bool { return seq > e.Taken.seq })...)
 	}
-	blocks := t.judge(e.History, 0, m.Seq+1, near...).between(0, m.Seq)
+	traced := tree{branches: e.Traces.branches(e.History)}
+	v := t.judge(e.History, 0, m.Seq+1, append(near, traced.numbers()...)...)
+	for _, b := range traced.branches {
+		v.walk(b, ident.Hash{})
+	}
+	blocks := v.between(0, m.Seq)
 	for i := range blocks {
 		b := &blocks[i]
 		b.taken = b.taken || b.Seq <= e.Taken.seq && b.Serial <= e.Taken.serial && !b.assumed
@@ -73,11 +82,11 @@ func (e Evidence) Astray(m Mark) bool {
 	return m.Seq > e.Reach || m.network != e.Network && !t.open()
 }
 
-// presumesTaken reports whether a doubtful block goes on a mark's word. A full node cannot save the headers that would
-// settle it, and would stop for good. But no reader has had a block that was published after its acknowledgement.
+// presumesTaken reports whether a doubtful block goes on a mark's word. If no peer has the headers that would
+// settle it, a full node would stop for good. But no reader has had a block that was published after its acknowledgement.
 // And a mark may be of another branch, or from before the network was reset, unless it names a higher and younger block.
 func (e Evidence) presumesTaken(b Block) bool {
-	return e.Full && b.Seq < e.Verified.Seq && b.Published <= e.Verified.Published && b.Published <= e.Acknowledged+e.Downtime(e.Acknowledged)+ageSlack
+	return e.Full && e.Now >= e.Traces.until && b.Seq < e.Verified.Seq && b.Published <= e.Verified.Published && b.Published <= e.Acknowledged+e.Downtime(e.Acknowledged)+ageSlack
 }
 
 // Released returns the number up to which a stream from a mark would hand over none of the held blocks.
@@ -107,7 +116,7 @@ func (e Evidence) Released(m Mark) (through uint64, taken Taken) {
 		if !b.taken {
 			taken.seq = min(taken.seq, b.Seq-1)
 		}
-		if b.owed() || b.hidden && astray && b.Seq > borneOut {
+		if b.owed() || b.hidden && astray && b.Seq > borneOut || b.doubtful && b.parted && !b.taken {
 			return b.Seq - 1, taken
 		}
 		if b.doubtful && !b.taken && doubted(b.Block) {

@@ -49,6 +49,9 @@ func anchored(seq, head uint64) bool {
 	return head-seq <= max(nearAnchors, uint64(2)<<min(bits.TrailingZeros64(seq), anchorLevels))
 }
 
+// Anchored reports whether a mark at head keeps anchors at a number below it. If not, no later mark does.
+func Anchored(seq, head uint64) bool { return seq < head && anchored(seq, head) }
+
 // anchoredNumbers returns the numbers that are anchored at head, highest first.
 func anchoredNumbers(head uint64) []uint64 {
 	numbers := make([]uint64, 0, nearAnchors+anchorLevels)

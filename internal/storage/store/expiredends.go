@@ -46,6 +46,9 @@ func (e ExpiredEnd) Position() Position {
 	return Position{Producer: e.Header.Producer, Seq: e.Header.Seq, Hash: e.Header.Hash}
 }
 
+// SavedHere reports whether this node has saved and accepted the record's block. A header that only stands for an end has no Until.
+func (e ExpiredEnd) SavedHere() bool { return e.Until != 0 && !e.Learned && !e.Rejected }
+
 // Fingerprint covers what nodes come to agree on.
 func (e ExpiredEnd) Fingerprint() uint32 {
 	return crc32.ChecksumIEEE(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(e.Position().Append(nil), e.Last), e.Top))
@@ -113,6 +116,18 @@ func (s *Store) ExpiredEnds(producer ident.Key) (_ ExpiredEnds, sum uint32) {
 	return ends.all, ends.sum
 }
 
+// EndsToTell is ExpiredEnds with the ends that came after their numbers had been pruned. No header proves those forks, so peers are not told of them.
+func (s *Store) EndsToTell(producer ident.Key) (_ ExpiredEnds, sum uint32) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	h := s.index.of(producer)
+	all := h.ends.all
+	for _, e := range h.reused.all {
+		all = all.With(e)
+	}
+	return all, h.ends.sum + h.reused.sum
+}
+
 // KnowsBlock reports whether a header's body is held, or has a record of its own.
 func (s *Store) KnowsBlock(header *block.Header) bool {
 	s.mu.RLock()
@@ -163,7 +178,9 @@ func (r *retention) recordEnds(h *history, passed []*entry) {
 			return next.Header.Prev == e.Header.Hash && !slices.ContainsFunc(h.versions(seq+1), meets)
 		}
 		cameOld := e.Age > r.window || seq <= h.beforeBase.Seq && e.Age+e.Downtime > r.window
-		if cameOld || !h.contested(seq) || slices.ContainsFunc(h.versions(seq+1), names) {
+		// Once it has left the window, its successors have had their time to come.
+		reused := h.pruned && r.index.outlived(h, e) && e.AgeAt(r.index.clock) > r.window && (seq != h.beforeBase.Seq || e.Header.Hash != h.beforeBase.Hash)
+		if cameOld || !reused && !h.contested(seq) || slices.ContainsFunc(h.versions(seq+1), names) {
 			continue
 		}
 		// The best rival is one from which the key went on: a reader of this branch is told of it.
@@ -172,7 +189,7 @@ func (r *retention) recordEnds(h *history, passed []*entry) {
 		}
 		near := headersOf(append(slices.DeleteFunc(slices.Clone(h.versions(seq)), deadEnd), h.entries[h.search(seq):h.search(seq+2)]...))
 		rival := slices.IndexFunc(near, func(rival *block.Header) bool { return Contests(rival, e.Header) })
-		if rival < 0 {
+		if rival < 0 && !reused {
 			continue
 		}
 		top := min(h.beforeBase.Seq, h.latest.Seq)
@@ -182,17 +199,25 @@ func (r *retention) recordEnds(h *history, passed []*entry) {
 				break
 			}
 		}
-		h.ends.add(ExpiredEnd{Header: e.Header, Rival: near[rival], Top: top, Until: h.latest.Seq})
+		if rival < 0 {
+			h.reused.add(ExpiredEnd{Header: e.Header, Rival: e.Header, Top: top, Until: h.latest.Seq})
+		} else {
+			h.ends.add(ExpiredEnd{Header: e.Header, Rival: near[rival], Top: top, Until: h.latest.Seq})
+		}
 	}
 }
 
 // storeEnds has the journal's next change include the records, if they have changed.
 func (x *index) storeEnds(h *history) {
-	if h.ends.changed {
-		h.ends.stored, h.ends.changed, h.ends.unwritten = h.ends.all, false, true
-		x.markUnwritten(h)
+	for _, ends := range [...]*expiredEnds{&h.ends, &h.reused} {
+		if ends.changed {
+			ends.stored, ends.changed, ends.unwritten = ends.all, false, true
+			x.markUnwritten(h)
+		}
 	}
 }
+
+func (h *history) endsUnwritten() bool { return h.ends.unwritten || h.reused.unwritten }
 
 // storedEnd is an ExpiredEnd in the journal.
 type storedEnd struct {
@@ -208,7 +233,7 @@ func (all ExpiredEnds) encode() (stored []storedEnd) {
 }
 
 // loadEnds takes a producer's records from the journal, in place of earlier ones.
-func (x *index) loadEnds(stored []storedEnd) {
+func (x *index) loadEnds(stored []storedEnd, of func(*history) *expiredEnds) {
 	var all ExpiredEnds
 	for _, e := range stored {
 		header, whole := blocklog.ParseHeader(e.Headers[0])
@@ -220,7 +245,7 @@ func (x *index) loadEnds(stored []storedEnd) {
 	if len(all) == 0 {
 		return
 	}
-	if h := x.edit(all[0].Header.Producer); !h.ends.changed { // a peer's record may have come during the write
-		h.ends = expiredEnds{all: all, sum: all.Sum(), stored: all}
+	if ends := of(x.edit(all[0].Header.Producer)); !ends.changed { // a peer's record may have come during the write
+		*ends = expiredEnds{all: all, sum: all.Sum(), stored: all}
 	}
 }

@@ -6,12 +6,14 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/blocklog"
+	"github.com/larkcast/larkcast/internal/storage/position"
 )
 
 // A loose end is an expired header beyond which the key has gone, by blocks that this node has not seen to descend from
 // it. It may be the only trace of a branch, or the node may just have been away. So it is kept, and is no record yet.
 
-// maxLooseEnds is how many of a producer's are kept one by one: the latest. An older one leaves only by widening a range.
+// maxLooseEnds is how many of a producer's are kept one by one: the latest, besides those at which a position
+// above the base can have an anchor. Another leaves only by widening a range.
 const maxLooseEnds = MaxExpiredEnds
 
 // LooseEnds returns a producer's. The slice is never changed in place.
@@ -22,6 +24,7 @@ func (s *Store) LooseEnds(producer ident.Key) []*block.Header {
 }
 
 // OlderLooseEnds returns the range that stands for a producer's other loose ends. It proves no fork, so peers are not told of it.
+// Unless its Top is zero, no position from that number on has an anchor at one of them.
 func (s *Store) OlderLooseEnds(producer ident.Key) (_ ExpiredEnd, found bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -37,13 +40,29 @@ func (h *history) noteLoose(end *block.Header) {
 	if !slices.ContainsFunc(h.loose, end.SameBlock) {
 		h.loose = append(slices.Clone(h.loose), end)
 	}
-	if len(h.loose) > maxLooseEnds {
-		oldest, older := h.loose[0], &h.olderLoose
-		if older.Header == nil || oldest.Seq < older.Header.Seq {
-			older.Header, older.Rival = oldest, oldest
+	var unanchored []*block.Header
+	for i, end := range h.loose {
+		if !position.Anchored(end.Seq, h.beforeBase.Seq) || slices.IndexFunc(h.loose, func(other *block.Header) bool { return other.Seq == end.Seq }) < i {
+			unanchored = append(unanchored, end)
 		}
-		h.loose, older.Last = h.loose[1:], max(older.Last, oldest.Seq)
 	}
+	for _, oldest := range unanchored[:max(0, len(unanchored)-maxLooseEnds)] {
+		h.mergeLoose(oldest)
+	}
+}
+
+// mergeLoose moves a loose end into the range.
+func (h *history) mergeLoose(end *block.Header) {
+	older, base := &h.olderLoose, h.beforeBase.Seq
+	if end.Seq >= base || position.Anchored(end.Seq, base) {
+		older.Top = 0
+	} else if older.Header == nil || older.Top != 0 {
+		older.Top = max(older.Top, base)
+	}
+	if older.Header == nil || end.Seq < older.Header.Seq {
+		older.Header, older.Rival = end, end
+	}
+	h.loose, older.Last = slices.DeleteFunc(slices.Clone(h.loose), end.SameBlock), max(older.Last, end.Seq)
 }
 
 // setLatest replaces the latest header.

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -10,6 +11,7 @@ import (
 // A sibling that comes and expires while its reader is away leaves no hole in the numbers. So a stream tells a conflict
 // for each record of the store's that the position has not settled, and has the block fetched if a peer still keeps it.
 // A record is settled once the reader has been told of it, or is known to have had its block.
+// If the node had saved the block, and the position proves that the reader lacks it, a search in vain ends in a gap.
 
 // expired is what a lane has to do about those.
 type expired struct {
@@ -17,11 +19,21 @@ type expired struct {
 	sum    uint32             // of those
 	ahead  []store.ExpiredEnd // to be judged once the lane has come to their numbers
 	sought []store.Position
+	owed   []store.Position // those of them that a gap names, unless they come
+}
+
+// goneSibling returns the lowest number of an end that a lane is owed, once the peers have been asked for all and have not supplied it.
+func (f *Follower) goneSibling(l *lane) (seq uint64, gone bool) {
+	if len(l.expired.owed) == 0 || len(l.expired.sought) > 0 {
+		return 0, false
+	}
+	p := slices.MinFunc(l.expired.owed, func(a, b store.Position) int { return cmp.Compare(a.Seq, b.Seq) })
+	return p.Seq, f.store.Find(p.Producer, p.Seq, p.Hash) == nil
 }
 
 // noteExpired looks at the store's records, for the first time or while the stream is open.
 func (f *Follower) noteExpired(l *lane, first bool) {
-	ends, sum := f.store.ExpiredEnds(l.Producer)
+	ends, sum := f.store.EndsToTell(l.Producer)
 	x := &l.expired
 	if sum == x.sum {
 		return
@@ -70,7 +82,7 @@ func (f *Follower) judgeExpired(l *lane) {
 			f.miss(l, end)
 		}
 	}
-	if older, ok := f.store.OlderLooseEnds(l.Producer); ok && !l.Settled(older.ID()) && l.NamesBetween(older.Header.Seq, older.Last) {
+	if older, ok := f.store.OlderLooseEnds(l.Producer); ok && !l.Settled(older.ID()) && l.NamesBetween(older.Header.Seq, older.Last, older.Top == 0 || l.Seq < older.Top) {
 		f.miss(l, older)
 	}
 	l.expired.ahead = slices.DeleteFunc(l.expired.ahead, func(e store.ExpiredEnd) bool {
@@ -108,6 +120,9 @@ func (l *lane) seek(e store.ExpiredEnd) {
 	_, surely := l.Missed(e.Position(), e.Header.Lineage())
 	if surely && e.Last == 0 && !l.Had(e.Position()) && !slices.Contains(l.expired.sought, e.Position()) {
 		l.expired.sought = append(l.expired.sought, e.Position())
+		if e.SavedHere() && l.Lacks(e.Header) {
+			l.expired.owed = append(l.expired.owed, e.Position())
+		}
 	}
 }
 
@@ -133,7 +148,7 @@ func (f *Follower) expiredConflict() (Event, bool) {
 }
 
 // seekVersions has the blocks fetched that a lane has passed and lacks: its missed ends, and the parents of its branches.
-// Their lack is no gap. Where the node began above a branch's lowest block, that is fetched first, to name the parent.
+// Where the node began above a branch's lowest block, that is fetched first, to name the parent.
 func (f *Follower) seekVersions(l *lane) {
 	if l.Began() < l.Seq && f.store.Leases.Spared(l.Producer, l.Seq) {
 		f.store.Leases.WantSiblings(l.Producer)

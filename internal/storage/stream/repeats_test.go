@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -67,13 +68,21 @@ func TestAnOldReaderThatHasHadItsRepeatsGetsNoArchiveLater(t *testing.T) {
 	r.resume(storeWith(t, items...)).want(items, 0)
 }
 
-// The sibling's number had expired already, so no header proves the fork, and the node can keep no record of it.
+// The sibling's number had expired already, so no header proves the fork.
 func TestAReaderIsToldOfAnUncontestedSiblingThatExpiredWhileItWasAway(t *testing.T) {
-	knownbug.Expect(t, "the stream says")
-	items := signed(100)
-	s := storeWith(t, items...)
+	items, disk := signed(101), memfs.New()
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, items[:100]...)
 	st.Must(t, s.Prune(st.Retention))
 	st.Save(t, s, st.Retention, signed(51, otherBytes(51, 51))[50])
+	present := readerOf(t, items[:100]).resume(s)
 	st.Must(t, s.Prune(2*st.Retention))
-	expect(t, stream.Follow(s, reached(t, items)), "conflict(a51)?")
+	for _, s := range []*store.Store{st.Open(t, disk.Clone()), s} {
+		expect(t, stream.Follow(s, present.place()), "")
+		f := stream.Follow(s, reached(t, items[:100]))
+		expect(t, f, "conflict(a51)?")
+		st.Save(t, s, 2*st.Retention, items[100])
+		expect(t, f, "a101")
+		expect(t, stream.Follow(s, f.Cursor()), "")
+	}
 }

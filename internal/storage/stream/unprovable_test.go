@@ -1,53 +1,123 @@
 package stream_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/storage/position"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 func TestManyLongAbsencesOfANodeGiveNoConflictOfAKeyThatNeverForked(t *testing.T) {
+	wantNoConflictAfterManyAbsences(t, 80)
+}
+
+func TestAReaderFromAmongANodesOldestAbsencesGetsNoConflict(t *testing.T) {
 	knownbug.Expect(t, "conflicts, and the key never forked")
-	chain := st.Chain(st.Alice, 80)
-	s, now := st.Open(t, memfs.New()), st.Retention
+	wantNoConflictAfterManyAbsences(t, 10)
+}
+
+// wantNoConflictAfterManyAbsences has a node see every second of 80 blocks, and a reader that has taken some resume there.
+func wantNoConflictAfterManyAbsences(t *testing.T, taken int) {
+	chain, disk := st.Chain(st.Alice, 80), memfs.New()
+	s, now := st.Open(t, disk), st.Retention
 	st.Must(t, s.BeginAfter())
 	for i := 1; i < len(chain); i += 2 {
 		st.Save(t, s, now, chain[i])
 		now += st.Retention
 		st.Must(t, s.Prune(now))
 	}
-	if got := conflictsOnResume(t, s, chain); len(got) > 0 {
+	if got := conflictsOnResume(t, st.Open(t, disk), chain[:taken]); len(got) > 0 {
 		t.Errorf("%d conflicts, and the key never forked", len(got))
 	}
 }
 
-func TestASiblingThatExpiresUnreadIsAGap(t *testing.T) {
-	knownbug.Expect(t, "neither the sibling nor a gap")
-	chain := st.Chain(st.Alice, 3)
-	s := st.Open(t, memfs.New())
-	st.Must(t, s.BeginAfter())
-	st.Save(t, s, 0, chain...)
-	st.Save(t, s, 0, st.Block(st.Alice, 2, chain[0].Header.Hash, []byte("other")))
-	st.Must(t, s.Prune(2*st.Retention))
-	f := stream.Follow(s, stream.Cursor(st.Taken("", chain...)))
-	for e, ok := f.Next(); ok; e, ok = f.Next() {
-		if e.Kind == stream.Gap || e.Kind.HasBlock() {
-			return
-		}
+// withExpiredSiblings returns a store in which a chain, and a sibling of each block but its first, have expired.
+func withExpiredSiblings(t *testing.T, chain []store.Item) (s *store.Store, siblings []store.Item) {
+	for _, parent := range chain[:len(chain)-1] {
+		siblings = append(siblings, st.Extend(st.After(parent), "fork", 1)...)
 	}
-	t.Error("the reader gets neither the sibling nor a gap")
+	s = storeWith(t, slices.Concat(chain, siblings)...)
+	st.Must(t, s.Prune(2*st.Retention))
+	return s, siblings
+}
+
+func TestASiblingThatExpiresUnreadIsAGap(t *testing.T) {
+	for name, accept := range map[string]func(stream.Event) stream.Cursor{
+		"by its position": func(e stream.Event) stream.Cursor { return parsed(t, e.Position(), e.Lineage()) },
+		"by a cut cursor": func(e stream.Event) stream.Cursor { return position.Thin(stream.Cursor{e.Mark}, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := withExpiredSiblings(t, alice[:3])
+			before := reached(t, alice[:3])
+			f := stream.Follow(s, before)
+			expect(t, f, "conflict(a3) conflict(a2)")
+			setGone(s, st.Alice, 4)
+			expect(t, f, "gap(a2-2)")
+			gap := expect(t, stream.Follow(s, f.Cursor()), "gap(a2-2)")[0]
+			if !gap.Mark.After(before[0]) {
+				t.Error("a consumer cannot acknowledge the gap")
+			}
+			if gap = lastEvent(stream.Follow(s, accept(gap))); gap.Kind != stream.Gap || gap.Last != 3 {
+				t.Fatalf("with one gap accepted, the stream ends in %+v", gap)
+			}
+			st.Save(t, s, 2*st.Retention, alice[3])
+			if e := lastEvent(stream.Follow(s, accept(gap))); e.Kind != stream.Block {
+				t.Errorf("with both accepted, it ends in %+v", e)
+			}
+		})
+	}
+}
+
+func TestAnExpiredSiblingIsNoGapIfAPeerKeepsItOrTheReaderMayHaveHadIt(t *testing.T) {
+	s, siblings := withExpiredSiblings(t, alice[:2])
+	f := stream.Follow(s, reached(t, alice[:2]))
+	expect(t, f, "conflict(a2)")
+	siblings[0].Old, siblings[0].Age = true, 2*st.Retention
+	st.Save(t, s, 2*st.Retention, siblings...)
+	expect(t, f, "+a2'")
+	st.Must(t, s.Prune(4*st.Retention))
+	setGone(s, st.Alice, 3)
+	expect(t, f, "")
+	expect(t, stream.Follow(s, f.Cursor()), "")
+	wentOn := slices.Concat(alice[:1], st.Extend(st.After(alice[0]), "fork", 30))
+	expect(t, stream.Follow(s, reached(t, wentOn)), "conflict(a2)")
+}
+
+// It may never have left its producer, and a peer's word must not stop every reader.
+func TestAnExpiredSiblingThatTheNodeNeverSavedIsNoGap(t *testing.T) {
+	expect(t, afterAPeersRecord(t), "conflict(a2)")
+}
+
+func TestAConfirmedSiblingThatExpiredOnOtherNodesIsAGap(t *testing.T) {
+	knownbug.Expect(t, "the stream says")
+	expect(t, afterAPeersRecord(t), "conflict(a2) gap(a2-2)")
+}
+
+func afterAPeersRecord(t *testing.T) *stream.Follower {
+	s := storeWith(t, alice[:2]...)
+	st.Must(t, s.Prune(2*st.Retention))
+	s.LearnExpiredEnd(store.ExpiredEnd{Header: fork[0].Header, Rival: alice[1].Header, Top: 2, Until: 2}, false)
+	setGone(s, st.Alice, 3)
+	return stream.Follow(s, reached(t, alice[:2]))
 }
 
 func TestALineageIsRefusedBesideAnotherHash(t *testing.T) {
-	knownbug.Expect(t, "it is accepted")
 	taken := st.Taken("", st.Chain(st.Alice, 3)...)[0]
 	edited := taken.Position
 	edited.Hash[0] ^= 1
 	if _, err := position.Parse(edited, taken.Lineage()); err == nil {
 		t.Error("it is accepted")
 	}
+}
+
+func lastEvent(f *stream.Follower) (last stream.Event) {
+	for e, ok := f.Next(); ok; e, ok = f.Next() {
+		last = e
+	}
+	return last
 }

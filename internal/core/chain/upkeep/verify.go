@@ -5,6 +5,8 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -24,6 +26,20 @@ func (kp *Keeper) askForUnverified() {
 		}
 		for _, p := range kp.node.Sample(slices.Concat(kp.node.Table.Private(), kp.node.Contacts()), local.Several, nil) {
 			kp.heads.RequestHeaders(l, p, 0, spans, false)
+			kp.Trace(l, p)
 		}
 	}
+}
+
+// Trace asks a peer for the next headers below the consumers' positions. An answer has the order of the spans, so each has one number.
+func (kp *Keeper) Trace(l *logs.Log, of *peer.Peer) {
+	var spans []wire.Span
+	numbers := kp.node.Store.Untraced(l.Key)
+	numbers = numbers[:min(len(numbers), intake.MaxSpans)]
+	for _, next := range slices.Backward(numbers) { // the lowest last, since the end of an answer brings the next question
+		for below := range min(next, uint64(intake.MaxSpans/len(numbers))) {
+			spans = append(spans, wire.Span{First: next - below, Last: next - below})
+		}
+	}
+	kp.heads.RequestHeaders(l, of, 0, spans, false)
 }

@@ -21,3 +21,5 @@ A network's only bootstrap node, if it has nobody else to name, answers a lookup
 ## Cost, and what is left
 
 In a network with one reachable node, a start may call a newcomer behind NAT in vain, and wait its 5 s for it. If the peer dies before it has answered either lookup, no message has named one to the other, so nothing can help.
+
+That wait [was a regression](only-seed-slows-starts.md), and is gone.

@@ -49,3 +49,7 @@ An independent tester (a model) found them, with scripts for real processes. Eac
 The script with homes still failed once in four runs. One home had not found its NAT, and probably counted as a sixth reachable node.
 The validator's test also showed that its sentries counted as its majority, which overruled their own word. They no longer do.
 A jury of one subnet and a joiner with long round trips were suspected too. Neither failed, on real processes or in the new tests. A jury now only vetoes all the same, which is simpler.
+
+## Two parts were withdrawn
+
+The rules for [a tie](half-die-and-no-restart-is-ready.md) and for [homes](home-unready-among-seven-of-ten.md) kept restarts unready in plain use.

@@ -29,3 +29,13 @@ Counting such a name as two nodes would stop every new network that lacks IPv6. 
 ## Cost
 
 A group that has most of the nodes but at most half of the entries waits. Before, it did so too, unless it had met the others at all their addresses in this start, or had most of each family.
+
+## Letting IPv4 decide was undone
+
+An independent tester (a model) showed that a new network never became ready if its name's IPv4 address did not answer. A NAT that does not hairpin is enough for that. `f7e2ce67` starts, and the manual promises it.
+
+No rule can have both. The IPv6 machine of a parted name gets the same datagrams as one whose IPv4 address is dead. Letting IPv6 decide would only move the hang to networks without IPv6.
+So a name again stands for as many nodes as it has addresses of one family.
+
+`TestANewNetworkWhoseNameHasADeadIPv4AddressGetsReady` failed before, and the tester's script now holds. `TestTwoMachinesBehindOneDualStackNameAreNotBothAQuorum` is expected to fail again.
+That takes a name whose families lead to different machines, a partition between them, and nodes that remember nobody. Readers get the blocks of both sides.

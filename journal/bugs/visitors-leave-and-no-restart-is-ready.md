@@ -30,3 +30,15 @@ None of these was built.
 
 Visitors that outnumber the members still hold a restart up for as long as they stayed, up to an hour. They do so for the hour if they claim a listed key, if they were there when most members started, or while a member that left with them is silent.
 To the others, those runs are the same as a partition that has cut off a standby. And new sentries that are cut off by themselves stop being missed after their stay.
+
+## Visitors that stay for long
+
+Visitors are missed only because a hidden producer may have gone with them. So they now do not count while every producer is known to be on this side.
+That is so if its key is that of this node or of a contact that answers, or if a block has come that it published after the loss. A peer's claim to sign is not enough, since a standby in a minority makes it too.
+
+`TestVisitorsThatStayedForMinutesKeepNoRestartUnready` and `TestVisitorsAreNotMissedOnceAHiddenProducerHasPublishedWithoutThem` failed before. `TestVisitorsThatTakeAHiddenProducerAlongAreMissed` holds what must not change.
+
+The cost is that a standby which nobody has seen, and which is cut off with visitors alone, no longer holds up starts on its primary's side.
+
+**Open:** while a producer is down, or is hidden and idle, visitors still count for as long as they stayed. The members get the same datagrams as when its sentry is among visitors that have been cut off.
+`TestVisitorsKeepNoRestartUnreadyWhileAHiddenProducerIsIdle` is expected to fail.

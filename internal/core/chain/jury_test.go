@@ -75,7 +75,6 @@ func TestANetworkOfOneRestartsThoughItsNameHasADeadIPv4Address(t *testing.T) {
 	n := w.nodes[0]
 	n.bootstrap = []chain.BootstrapName{{Own: []netip.AddrPort{n.address()}, Others: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:0")}}}
 	n.start()
-	n.turn(n.ForceReady)
 	w.ready(n)
 	n.restart(nil)
 	w.ready(n)

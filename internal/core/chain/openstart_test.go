@@ -10,7 +10,7 @@ import (
 )
 
 func TestANewNetworkWhoseNameHasADeadIPv4AddressGetsReady(t *testing.T) {
-	knownbug.Expect(t, "it needs its operator")
+	t.Parallel()
 	w := idleWorld(t, 2, 1)
 	dead := netip.MustParseAddrPort("127.0.0.1:0")
 	for _, n := range w.nodes {
@@ -23,7 +23,7 @@ func TestANewNetworkWhoseNameHasADeadIPv4AddressGetsReady(t *testing.T) {
 }
 
 func TestVisitorsThatStayedForMinutesKeepNoRestartUnready(t *testing.T) {
-	knownbug.Expect(t, "it needs its operator")
+	t.Parallel()
 	w := idleWorld(t, 11, 1)
 	members, visitors := w.nodes[:5], w.nodes[5:]
 	for _, group := range [][]*node{members, visitors} {
@@ -37,6 +37,18 @@ func TestVisitorsThatStayedForMinutesKeepNoRestartUnready(t *testing.T) {
 	}
 	members[4].restart(nil)
 	if !w.clock.RunUntil(time.Minute, members[4].Ready) {
+		t.Error("it needs its operator")
+	}
+}
+
+func TestVisitorsKeepNoRestartUnreadyWhileAHiddenProducerIsIdle(t *testing.T) {
+	knownbug.Expect(t, "it needs its operator")
+	w, _, visitors := withVisitors(t, 2)
+	for _, n := range visitors {
+		n.kill()
+	}
+	w.nodes[5].restart(nil)
+	if !w.clock.RunUntil(time.Minute, w.nodes[5].Ready) {
 		t.Error("it needs its operator")
 	}
 }

@@ -117,6 +117,46 @@ func TestLatecomersThatAreCutOffWithASignerAreNoVisitors(t *testing.T) {
 	early[0].stays(false, 3*time.Minute)
 }
 
+// withVisitors has five members and six visitors, and a producer that no contact of theirs shows: it is behind the given sentry.
+func withVisitors(t *testing.T, sentry int) (w *world, producer *node, visitors []*node) {
+	w = idleWorld(t, 12, 1)
+	producer, visitors = w.nodes[0], w.nodes[6:]
+	producer.sentry = w.nodes[sentry]
+	w.walled = func(a, b int) bool { return min(a, b) == 0 && max(a, b) != sentry }
+	w.isolate()
+	for _, group := range [][]*node{w.nodes[1:6], visitors, {producer}} {
+		for _, n := range group {
+			n.start()
+		}
+		w.ready(group...)
+		w.run(2 * time.Minute)
+	}
+	w.spread(producer.publish(100))
+	return w, producer, visitors
+}
+
+func TestVisitorsAreNotMissedOnceAHiddenProducerHasPublishedWithoutThem(t *testing.T) {
+	t.Parallel()
+	w, producer, visitors := withVisitors(t, 2)
+	for _, n := range visitors {
+		n.kill()
+	}
+	w.run(20 * time.Second)
+	w.spread(producer.publish(100))
+	w.nodes[5].restart(nil)
+	w.ready(w.nodes[5])
+}
+
+func TestVisitorsThatTakeAHiddenProducerAlongAreMissed(t *testing.T) {
+	t.Parallel()
+	w, producer, _ := withVisitors(t, 6)
+	w.isolate(1, 2, 3, 4, 5)
+	w.run(20 * time.Second)
+	producer.publish(100)
+	w.nodes[5].restart(nil)
+	w.nodes[5].stays(false, 3*time.Minute)
+}
+
 // shrinkTo stops all but the first so many nodes, and tells those that the others are gone for good.
 func (w *world) shrinkTo(size int) {
 	for _, n := range w.nodes[size:] {

@@ -142,7 +142,7 @@ func (c *checker) quorumInReach(n *node) (times spans) {
 }
 
 // amongOutnumbered returns when ready peers need not make a quorum for n: most of the nodes that have run, or of the dialable
-// ones, are out of its reach, or half in an even split. They still must after a brief pause of a ready node.
+// ones, are out of its reach. They still must after a brief pause of a ready node.
 func (c *checker) amongOutnumbered(n *node) (times spans) {
 	for _, withNAT := range []bool{false, true} {
 		var halves []spans // two for a node that is out of reach, and one for a node that has yet to run
@@ -156,7 +156,7 @@ func (c *checker) amongOutnumbered(n *node) (times spans) {
 				halves = append(halves, apart, apart.and(spans{{other.firstUp, plan.Forever}}))
 			}
 		}
-		times = times.or(atLeast(min(nodes+1, max(nodes, 2*quorum.EvenSplit)), halves)...)
+		times = times.or(atLeast(nodes+1, halves)...)
 	}
 	for _, pause := range n.running.without(n.awake) {
 		if pause.length() < quorum.BriefPause-c.record.Tolerance && n.ready.contains(pause.from-1) && n.online.contains(pause.to) {

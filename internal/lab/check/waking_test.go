@@ -322,7 +322,7 @@ func TestANodeWithAQuorumInReachGetsReady(t *testing.T) {
 		{"never, with two ready peers that are not most of those it remembers", readyAt(plan.Forever, everyone, 3, 4, 6, 7, 0), nil},
 		{"never, though they are", readyAt(plan.Forever, stored(1, 2, 3), 3, 4, 6, 7, 0), breaks(check.NeverReady)},
 		{"never, with ready peers alone", readyAt(plan.Forever, stored(3, 4, 6), 3, 4, 6), breaks(check.NeverReady)},
-		{"never, if they are one side of an even split", readyAt(plan.Forever, everyone, 3, 4, 6, 7), nil},
+		{"never, with three ready peers", readyAt(plan.Forever, everyone, 3, 4, 6, 7), breaks(check.NeverReady)},
 	})
 }
 

@@ -16,9 +16,6 @@ const several = 3
 // BriefPause is the pause from which a node no longer takes ready peers that have lost most of the network for a quorum.
 const BriefPause = 15 * time.Second
 
-// EvenSplit is how many nodes each half of a network must have, for the loss of one half to count like that of most.
-const EvenSplit = 3
-
 // Rule is the quorums of one node, given what it remembers. Nodes are named by their index in the plan.
 type Rule struct {
 	// ReadyPeers is how many ready peers, in distinct subnets, make a quorum.

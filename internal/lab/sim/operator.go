@@ -8,7 +8,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/plan"
-	"github.com/larkcast/larkcast/internal/lab/quorum"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -104,7 +103,7 @@ func (w *world) canHaveQuorum(node int, gone, able []bool, outnumbered time.Dura
 	return rule.Met(ready, members, all)
 }
 
-// mostAreGone reports whether most nodes are, or most of the dialable ones. Half will do in an even split.
+// mostAreGone reports whether most nodes are, or most of the dialable ones.
 func (w *world) mostAreGone(gone []bool) bool {
 	return slices.ContainsFunc([]bool{false, true}, func(withNAT bool) bool {
 		count := map[bool]int{}
@@ -113,7 +112,7 @@ func (w *world) mostAreGone(gone []bool) bool {
 				count[gone[i]]++
 			}
 		}
-		return count[true] > count[false] || count[true] == count[false] && count[true] >= quorum.EvenSplit
+		return count[true] > count[false]
 	})
 }
 

@@ -109,6 +109,7 @@ const (
 	Near                    // the same, weighted also towards short round trips from the answering node
 	Punchables              // like Closest, but of Punchable nodes instead of reachable ones
 	Missing                 // the dialable nodes that the answering node has lost touch with, whatever the target
+	Newcomers               // like Closest, but of peers that have just called, and may not know their reach yet
 )
 
 // Find asks for reachable nodes whose IDs share at least Depth leading bits with Target.
@@ -223,7 +224,7 @@ func (m *Find) code(c *coder) {
 	u32(c, &m.Nonce)
 	u64(c, &m.Target)
 	u8(c, &m.Depth)
-	enum(c, &m.Order, Missing, Closest)
+	enum(c, &m.Order, Newcomers, Closest)
 	u8(c, &m.Limit)
 }
 

@@ -65,10 +65,7 @@ func (h bootstrapHosts) keys() map[ident.Key]bool {
 
 // size returns how many nodes the addresses stand for. A node may have an address of each family, of which
 // only one is in reach. A name that does not resolve is a node too.
-func (h bootstrapHosts) size() int { return max(len(h.keys()), h.largerFamily()) }
-
-// largerFamily is size for a node that reaches only one family.
-func (h bootstrapHosts) largerFamily() int {
+func (h bootstrapHosts) size() int {
 	families := map[bool]bootstrapHosts{true: {}, false: {}}
 	unknown := map[bool]int{}
 	for addr, key := range h {
@@ -76,24 +73,11 @@ func (h bootstrapHosts) largerFamily() int {
 		families[family][addr] = key
 		unknown[family] += local.One(key == ident.Key{})
 	}
-	size := 1
+	size := max(1, len(h.keys()))
 	for family, hosts := range families {
 		size = max(size, len(hosts.keys())+unknown[family])
 	}
 	return size
-}
-
-// standsFor reports whether a node can answer for a set in a network that has yet to begin. The two families of a name may
-// lead to different machines that cannot reach each other, so IPv4 decides until all those addresses have shown their nodes.
-func (h bootstrapHosts) standsFor(key ident.Key) bool {
-	allShown := true
-	for addr, there := range h {
-		if addr.Addr().Is4() && there == key {
-			return true
-		}
-		allShown = allShown && (addr.Addr().Is6() || there != ident.Key{})
-	}
-	return allShown && h.keys()[key]
 }
 
 // mergeHosts returns some sets, with those that share something joined into one.
@@ -159,23 +143,19 @@ func (mem *Memory) keyAt(addr netip.AddrPort, p *peer.Peer) ident.Key {
 // that the node cannot use, may be the second address of a node that has answered. It may also be a node of its own, so it
 // counts as one. But a silent node with an entry in each family then counts twice, so a majority in both families will do.
 func (mem *Memory) mostBootstrap(has func(*heads.Row) bool) bool {
-	mostOf := func(sets []bootstrapHosts, size func(bootstrapHosts) int) bool {
+	mostOf := func(sets []bootstrapHosts) bool {
 		all, answered := 0, 0
 		for _, hosts := range sets {
-			count := 0
+			all += hosts.size()
 			for key := range hosts.keys() {
-				stands := hosts.standsFor(key)
-				answers := func(r *heads.Row) bool { return r.Peer.Key == key && has(r) && (stands || r.Ready) }
-				count += local.One(key == mem.node.Self && stands || mem.heads.Count(answers) > 0)
+				answered += local.One(key == mem.node.Self || mem.heads.Count(func(r *heads.Row) bool { return r.Peer.Key == key && has(r) }) > 0)
 			}
-			all += size(hosts)
-			answered += min(count, size(hosts))
 		}
 		return all == 0 || 2*answered > all
 	}
-	nodes, size := mem.bootstrapHosts(), bootstrapHosts.size
-	mostNodes := mostOf(nodes, size) || mostOf(ofFamily(nodes, netip.Addr.Is4), size) && mostOf(ofFamily(nodes, netip.Addr.Is6), size)
-	return mostNodes && mostOf(mem.bootstrapEntries(), bootstrapHosts.largerFamily)
+	nodes := mem.bootstrapHosts()
+	mostNodes := mostOf(nodes) || mostOf(ofFamily(nodes, netip.Addr.Is4)) && mostOf(ofFamily(nodes, netip.Addr.Is6))
+	return mostNodes && mostOf(mem.bootstrapEntries())
 }
 
 // ofFamily returns the sets that may have an address of a family.
@@ -195,10 +175,7 @@ func (h bootstrapHosts) mayHave(inFamily func(netip.Addr) bool) bool {
 
 // NoOtherBootstrap reports whether no bootstrap node but this one is configured.
 func (mem *Memory) NoOtherBootstrap() bool {
-	return !slices.ContainsFunc(mem.bootstrapHosts(), func(hosts bootstrapHosts) bool {
-		own := hosts.standsFor(mem.node.Self) || mem.node.Store.Begun() && hosts.keys()[mem.node.Self]
-		return hosts.size() > 1 || !own
-	})
+	return !slices.ContainsFunc(mem.bootstrapHosts(), func(hosts bootstrapHosts) bool { return hosts.size() > 1 || !hosts.keys()[mem.node.Self] })
 }
 
 // IsBootstrapNode reports whether one of the bootstrap addresses is this node's.

@@ -133,19 +133,23 @@ func (mem *Memory) followPeers() {
 	}
 }
 
-// memorable returns the peers that are worth remembering: the reachable contacts. In a network of one neighbourhood
-// the table is about to take every reachable peer, so the memory does not wait for it.
+// around returns the contacts. In a network of one neighbourhood the table is about to take every reachable peer,
+// and has only some of the others, so that is all peers.
+func (mem *Memory) around() (peers []*peer.Peer) {
+	if mem.node.Table.BehindSentries() || mem.node.Table.Depth() > 0 {
+		return slices.Clone(mem.node.Contacts())
+	}
+	mem.node.Table.EachPeer(func(p *peer.Peer) { peers = append(peers, p) })
+	return peers
+}
+
+func (mem *Memory) reachable(p *peer.Peer) bool {
+	return mem.node.Table.BehindSentries() || mem.node.Table.Dialable(p)
+}
+
+// memorable returns the peers that are worth remembering: the reachable contacts.
 func (mem *Memory) memorable() []*peer.Peer {
-	if mem.node.Table.BehindSentries() {
-		return mem.node.Contacts()
-	}
-	var peers []*peer.Peer
-	if mem.node.Table.Depth() == 0 {
-		mem.node.Table.EachPeer(func(p *peer.Peer) { peers = append(peers, p) })
-	} else {
-		peers = slices.Clone(mem.node.Contacts())
-	}
-	return slices.DeleteFunc(peers, func(p *peer.Peer) bool { return !mem.node.Table.Dialable(p) })
+	return slices.DeleteFunc(mem.around(), func(p *peer.Peer) bool { return !mem.reachable(p) })
 }
 
 // Majority returns the nearest peers that are worth remembering, and how many of them would be most of the network.

@@ -18,11 +18,12 @@ import (
 // that a node takes to try them all. Longer takes faster churn for a partition.
 const suddenly = 2 * time.Minute
 
-// contact is a reachable peer of this run, or one that signs.
+// contact is a peer that has been around in this run, or one that signs.
 type contact struct {
 	peer      *peer.Peer // nil once it has left
 	met, left env.Time
 	silent    bool // it left by ceasing to answer
+	counts    bool // it has been around, and is no private peer
 	reachable bool
 	// visitor says that this node saw it arrive, that no list names it, and that it has shown no key to sign with.
 	visitor bool
@@ -47,9 +48,10 @@ func (mem *Memory) NoteSigner(p *peer.Peer) { mem.meet(p).visitor = false }
 // CountSilent notes which contacts have fallen silent, and which answer again. It runs each tick.
 func (mem *Memory) CountSilent() {
 	now := mem.node.Now()
-	for _, p := range mem.memorable() {
-		if !p.Suspect() {
-			mem.meet(p).reachable = true
+	for _, p := range mem.around() {
+		if !p.Suspect() && !slices.Contains(mem.node.PrivatePeers, p.Key) {
+			c := mem.meet(p)
+			c.counts, c.reachable = true, c.reachable || mem.reachable(p)
 		}
 	}
 	mem.node.Table.Bootstrap(func(_ netip.AddrPort, p *peer.Peer) {
@@ -92,11 +94,16 @@ func (mem *Memory) forgetContacts() {
 		missedFor := forgetAfter
 		if !c.silent {
 			missedFor = suddenly // it may be restarting
-		} else if countUpTo(members, c.left+suddenly) == countUpTo(members, c.left-suddenly) {
+		} else if !anyNear(members, c.left) {
 			missedFor = min(missedFor, c.left-c.met)
 		}
 		return c.peer == nil && mem.node.Now()-c.left >= missedFor
 	})
+}
+
+// anyNear reports whether one of some sorted times is within suddenly of another.
+func anyNear(times []env.Time, at env.Time) bool {
+	return countUpTo(times, at+suddenly) > countUpTo(times, at-suddenly)
 }
 
 // countUpTo returns how many of some sorted times are not after the last.
@@ -105,37 +112,64 @@ func countUpTo(times []env.Time, last env.Time) int {
 	return count
 }
 
-// outnumberedWithout reports whether the reachable contacts that are left, with this node if it is one, are no more than some that
-// fell silent together. Those that were last heard before a time count as falling silent now.
+// outnumberedWithout reports whether the node has lost most of its contacts, and most of the reachable ones too, since those
+// behind NAT come and go. Those that were last heard before a time count as falling silent now.
 func (mem *Memory) outnumberedWithout(heardBefore env.Time) bool {
-	var silent, present []env.Time
+	return mem.lostMost(heardBefore, false) && mem.lostMost(heardBefore, true)
+}
+
+// lostMost reports whether the contacts that are left, with this node, are fewer than some that fell silent together
+// and may have taken a producer along.
+func (mem *Memory) lostMost(heardBefore env.Time, withNAT bool) bool {
+	var silent, members, present []env.Time
+	lose := func(c *contact, at env.Time) {
+		if silent = append(silent, at); !c.visitor {
+			members = append(members, at)
+		}
+	}
 	for _, c := range mem.contacts {
 		switch {
-		case !c.reachable:
+		case !c.counts || !c.reachable && !withNAT:
 		case c.silent:
-			silent = append(silent, c.left)
+			lose(c, c.left)
 		case c.peer == nil:
 		case c.peer.Heard < heardBefore:
-			silent = append(silent, mem.node.Now())
-		case mem.node.Table.Depth() == 0:
+			lose(c, mem.node.Now())
+		case mem.node.Table.Depth() == 0 && c.reachable:
 			present = append(present, 0)
-		default: // a table that is a sample fills again from any side, so only those count that it had before a loss
+		default: // a sample fills again from any side, so only those count that it had before a loss
 			present = append(present, c.met)
 		}
 	}
 	slices.Sort(silent)
+	slices.Sort(members)
 	slices.Sort(present)
+	self := local.One(withNAT || mem.node.Table.Dialable(nil))
 	for i, first := range silent {
-		lost, left := countUpTo(silent, first+suddenly)-i, local.One(mem.node.Table.Dialable(nil))+countUpTo(present, first)
-		// One or two that fall silent are likelier to be down, and a network of two or four must go on without them.
-		if lost > left || lost == left && lost >= local.Several {
+		lost, left := countUpTo(silent, first+suddenly)-i, self+countUpTo(present, first)
+		if lost > left && (anyNear(members, first) || !mem.producersStayed(first)) {
 			return true
 		}
 	}
 	return false
 }
 
-// Outnumbered reports whether the node may be cut off from half of the network or more.
+// producersStayed reports whether each producer is on this side of a loss: its key is a present node's own, or it has published since.
+func (mem *Memory) producersStayed(loss env.Time) bool {
+	return !slices.ContainsFunc(mem.node.Network.Producers, func(key ident.Key) bool {
+		if c := mem.contacts[key]; key == mem.node.Self || c != nil && c.peer != nil {
+			return false
+		}
+		latest := mem.node.Store.Latest(key)
+		if latest == nil {
+			return true
+		}
+		published, known := mem.node.PublishedHeld(latest)
+		return !known || published <= loss
+	})
+}
+
+// Outnumbered reports whether the node may be cut off from most of the network.
 func (mem *Memory) Outnumbered() bool { return mem.outnumbered && !mem.waived }
 
 // MayBeOutnumbered is Outnumbered for a peer in doubt. That takes many seconds to show, so this counts only
@@ -148,7 +182,7 @@ func (mem *Memory) MayBeOutnumbered() bool {
 	if stale := now - local.FreshFor/2; now-mem.doubted >= local.TickEvery/4 {
 		mem.doubted, mem.unsure = now, mem.outnumberedWithout(now-local.FreshFor)
 		if mem.outnumberedWithout(stale) {
-			for _, p := range mem.memorable() {
+			for _, p := range mem.around() {
 				if p.Heard < stale {
 					mem.node.Table.Probe(p)
 				}

@@ -74,6 +74,13 @@ func (o *Overlay) Acquaintances() []netip.AddrPort {
 	return all.addrs
 }
 
+// askForNewcomers gets some acquaintances for a node that has joined, and depends on the only bootstrap node alone.
+func (o *Overlay) askForNewcomers(seed *contact) {
+	if len(o.dialer.seeds) <= 2 && len(o.roster.items) == 1 { // it may have an address of each family
+		o.finder.ask(seed, wire.Find{Target: o.self.Top(), Order: wire.Newcomers, Limit: fewPeers}, func([]wire.Contact, bool) {})
+	}
+}
+
 // deserted reports whether no contact answers, or few do and as many do not. After a restart the table
 // lacks those that do not.
 func (d *dialer) deserted() bool {

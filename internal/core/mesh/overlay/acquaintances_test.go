@@ -103,6 +103,22 @@ func TestJoinersWhoseOnlyPeerDiesAtOnceFindEachOther(t *testing.T) {
 	}
 }
 
+func TestJoinersBehindNATDoNotWaitForEachOther(t *testing.T) {
+	n := newNet(t)
+	n.found(1)
+	n.run(time.Second)
+	for range 4 {
+		n.add(true).start().CallRoll(nil)
+		n.run(100 * time.Millisecond)
+	}
+	n.run(2 * time.Second)
+	for _, home := range n.nodes[1:] {
+		if !home.AllPresent() {
+			t.Errorf("%v still waits: %+v", home.addr, home.roll.Progress())
+		}
+	}
+}
+
 func TestTwoNodesThatArePartedFromALargeNetworkFindEachOther(t *testing.T) {
 	knownbug.Expect(t, "it is still alone")
 	n := settledNet(t, 300)

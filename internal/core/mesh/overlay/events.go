@@ -41,8 +41,8 @@ func (o *Overlay) onReachChanged() {
 	o.cells.searchSoon()
 }
 
-func (o *Overlay) onFound(addr netip.AddrPort, punchable bool) {
-	if punchable {
+func (o *Overlay) onFound(addr netip.AddrPort, doubtful bool) {
+	if doubtful {
 		o.dialer.acquaintances.addIfFew(addr)
 	} else {
 		o.dialer.acquaintances.add(addr)

@@ -37,7 +37,7 @@ type finderHost interface {
 	// enrolNamed sees every list of contacts that arrives, also a late one.
 	enrolNamed(from *contact, named []wire.Contact, punchable bool)
 	// onFound gets the address of each node that fits a question.
-	onFound(addr netip.AddrPort, punchable bool)
+	onFound(addr netip.AddrPort, doubtful bool)
 	// onReferralFailed gets each address that a peer named, and at which no session opened.
 	onReferralFailed(netip.AddrPort)
 	// missing answers a Find for the nodes that this one has lost touch with.
@@ -117,7 +117,9 @@ func (f *finder) ask(to *contact, find wire.Find, done func(found []wire.Contact
 			if m.Nonce != find.Nonce {
 				return ask.Unrelated
 			}
-			f.host.enrolNamed(to, m.Contacts, find.Order == wire.Punchables)
+			if find.Order != wire.Newcomers { // nothing says that they can be called
+				f.host.enrolNamed(to, m.Contacts, find.Order == wire.Punchables)
+			}
 			found, heard = f.appendFound(found, to, &find, m.Contacts), true
 			if parts++; parts < min(m.Parts, maxParts) {
 				return ask.Partial
@@ -149,7 +151,7 @@ func (f *finder) appendFound(found []wire.Contact, from *contact, find *wire.Fin
 		}
 		h.RTTMillis = millis(from.RTT + time.Duration(h.RTTMillis)*time.Millisecond)
 		found = append(found, h)
-		f.host.onFound(h.Addr, find.Order == wire.Punchables)
+		f.host.onFound(h.Addr, find.Order == wire.Punchables || find.Order == wire.Newcomers)
 	}
 	return found
 }
@@ -213,7 +215,8 @@ func (f *finder) found(from *contact, m *wire.Find) []wire.Contact {
 		return f.host.missing(from, int(m.Limit))
 	case wire.Closest:
 		chosen = f.roster.closest(m.Target, int(m.Depth), int(m.Limit), eligible)
-		if len(chosen) == 0 && m.Depth == 0 && f.host.onlySeed() { // the asker would otherwise depend on this node alone
+	case wire.Newcomers:
+		if f.host.onlySeed() {
 			chosen = f.roster.closest(m.Target, 0, min(int(m.Limit), fewPeers), func(c *contact) bool {
 				return c != from && c.newcomer(f.env.Now()) && meaningful(c.Addr, from.Addr)
 			})

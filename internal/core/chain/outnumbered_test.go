@@ -98,6 +98,25 @@ func TestVisitorsThatHaveLeftKeepNoRestartUnready(t *testing.T) {
 	}
 }
 
+func TestNodesThatComeJustAfterAStartAreVisitors(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 11, 1)
+	members, visitors := w.nodes[:5], w.nodes[5:]
+	for _, group := range [][]*node{members, visitors} {
+		for _, n := range group {
+			n.start()
+		}
+		w.ready(group...)
+	}
+	w.run(15 * time.Second)
+	for _, n := range visitors {
+		n.kill()
+	}
+	w.run(20 * time.Second)
+	members[4].restart(nil)
+	w.ready(members[4])
+}
+
 func TestLatecomersThatAreCutOffWithASignerAreNoVisitors(t *testing.T) {
 	t.Parallel()
 	w := idleWorld(t, 11, 1)

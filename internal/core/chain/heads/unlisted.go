@@ -133,12 +133,18 @@ func (tb *Table) LikelyUnlisted(enough Share) (likely []Lag) {
 	return likely
 }
 
-// ReportUnlisted turns the claims on producers that have left the lists into reports.
+// ReportUnlisted turns the claims on producers that have left the lists into reports. What the node has awaited of them is no news.
 func (tb *Table) ReportUnlisted() {
 	for _, l := range tb.claimed {
+		if !l.Unlisted {
+			continue
+		}
 		for _, cl := range tb.Claims(l) {
-			if l.Unlisted {
-				tb.noteUnlisted(cl.Row, cl.Head)
+			tb.noteUnlisted(cl.Row, cl.Head)
+		}
+		for _, w := range tb.wants.Of(l) {
+			if s := tb.unlisted.find(l.Name); s != nil && w.Owed() {
+				s.since = min(s.since, w.Noted)
 			}
 		}
 	}

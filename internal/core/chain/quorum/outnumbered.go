@@ -45,9 +45,10 @@ func (mem *Memory) meet(p *peer.Peer) *contact {
 // NoteSigner takes note of a peer that has asked where a listed key of its own stands.
 func (mem *Memory) NoteSigner(p *peer.Peer) { mem.meet(p).visitor = false }
 
-// CountSilent notes which contacts have fallen silent, and which answer again. It runs each tick.
+// CountSilent notes which contacts have fallen silent, and which answer again. It runs each tick, and just before a start ends.
 func (mem *Memory) CountSilent() {
 	now := mem.node.Now()
+	mem.started = mem.started || !mem.readiness.Starting()
 	for _, p := range mem.around() {
 		if !p.Suspect() && !slices.Contains(mem.node.PrivatePeers, p.Key) {
 			c := mem.meet(p)
@@ -59,7 +60,6 @@ func (mem *Memory) CountSilent() {
 			mem.contacts[p.Key].visitor = false
 		}
 	})
-	mem.started = mem.started || !mem.readiness.Starting()
 	anyLeft := false
 	for key, c := range mem.contacts {
 		if p := c.peer; p != nil && (p.Gone || p.Unanswering(now)) {

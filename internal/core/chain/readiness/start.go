@@ -512,6 +512,7 @@ func (tr *Tracker) storeAllowsEnd() bool {
 // endStart makes the node a running one.
 func (tr *Tracker) endStart() {
 	s := tr.start
+	tr.memory.CountSilent()
 	tr.start, tr.suspected = nil, env.Never
 	if s.forced {
 		tr.inTouch = env.Never // the operator knows of the silence

@@ -76,7 +76,7 @@ func (o *Overlay) Acquaintances() []netip.AddrPort {
 
 // askForNewcomers gets some acquaintances for a node that has joined, and depends on the only bootstrap node alone.
 func (o *Overlay) askForNewcomers(seed *contact) {
-	if len(o.dialer.seeds) <= 2 && len(o.roster.items) == 1 { // it may have an address of each family
+	if !o.reach.listed && len(o.dialer.seeds) <= 2 && len(o.roster.items) == 1 { // it may have an address of each family
 		o.finder.ask(seed, wire.Find{Target: o.self.Top(), Order: wire.Newcomers, Limit: fewPeers}, func([]wire.Contact, bool) {})
 	}
 }

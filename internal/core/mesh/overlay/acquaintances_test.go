@@ -111,10 +111,12 @@ func TestJoinersBehindNATDoNotWaitForEachOther(t *testing.T) {
 		n.add(true).start().CallRoll(nil)
 		n.run(100 * time.Millisecond)
 	}
-	n.run(2 * time.Second)
-	for _, home := range n.nodes[1:] {
-		if !home.AllPresent() {
-			t.Errorf("%v still waits: %+v", home.addr, home.roll.Progress())
+	for range 10 { // until their first checks end
+		n.run(50 * time.Millisecond)
+		for _, home := range n.nodes[1:] {
+			if calls := home.roll.Progress(); calls.Absent+calls.Dialing > 0 {
+				t.Fatalf("%v waits for the others: %+v", home.addr, calls)
+			}
 		}
 	}
 }

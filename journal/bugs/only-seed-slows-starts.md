@@ -13,12 +13,14 @@ The bootstrap node [named its untested callers](joiners-whose-only-peer-dies.md)
 
 ## Fix
 
-A joiner asks for them with a Find of a new order. It keeps them only as acquaintances, which it calls once it is deserted. Earlier releases read that order as a lookup.
+Only a node that has never run asks for them, with a Find of a new order. Earlier releases read that order as a lookup.
+
+At first every start asked, and left them out of its roll call. Schedule 1000 failed, since a start must wait for every address that it is sent.
 
 ## Test
 
-`TestJoinersBehindNATDoNotWaitForEachOther` failed before. In the tester's script, restarts now take 0.4 to 1.6 s.
+`TestHomesThatRestartTogetherDoNotWaitForEachOther` failed before. In the tester's script, restarts now take 0.4 to 1.6 s.
 
 ## Cost
 
-One more Find in each start that meets only one node.
+One more Find in a first start that meets only one node. Such a start may still wait 5 s, as it does anyway with `confirmations` over 1.

@@ -74,9 +74,10 @@ func (o *Overlay) Acquaintances() []netip.AddrPort {
 	return all.addrs
 }
 
-// askForNewcomers gets some acquaintances for a node that has joined, and depends on the only bootstrap node alone.
+// askForNewcomers gets some acquaintances for a new node that depends on the only bootstrap node alone.
+// They may be behind NAT, so a restart would wait for them in vain.
 func (o *Overlay) askForNewcomers(seed *contact) {
-	if !o.reach.listed && len(o.dialer.seeds) <= 2 && len(o.roster.items) == 1 { // it may have an address of each family
+	if !o.reach.restarted && !o.reach.listed && len(o.dialer.seeds) <= 2 && len(o.roster.items) == 1 { // it may have an address of each family
 		o.finder.ask(seed, wire.Find{Target: o.self.Top(), Order: wire.Newcomers, Limit: fewPeers}, func([]wire.Contact, bool) {})
 	}
 }

@@ -103,20 +103,18 @@ func TestJoinersWhoseOnlyPeerDiesAtOnceFindEachOther(t *testing.T) {
 	}
 }
 
-func TestJoinersBehindNATDoNotWaitForEachOther(t *testing.T) {
+func TestHomesThatRestartTogetherDoNotWaitForEachOther(t *testing.T) {
 	n := newNet(t)
 	n.found(1)
 	n.run(time.Second)
 	for range 4 {
-		n.add(true).start().CallRoll(nil)
+		n.add(true).start(n.nodes[0].addr).CallRoll(nil)
 		n.run(100 * time.Millisecond)
 	}
-	for range 10 { // until their first checks end
-		n.run(50 * time.Millisecond)
-		for _, home := range n.nodes[1:] {
-			if calls := home.roll.Progress(); calls.Absent+calls.Dialing > 0 {
-				t.Fatalf("%v waits for the others: %+v", home.addr, calls)
-			}
+	n.run(500 * time.Millisecond)
+	for _, home := range n.nodes[1:] {
+		if roll := home.roll.Addresses(); len(roll) > 1 {
+			t.Errorf("%v waits for some of %v", home.addr, roll)
 		}
 	}
 }

@@ -117,9 +117,7 @@ func (f *finder) ask(to *contact, find wire.Find, done func(found []wire.Contact
 			if m.Nonce != find.Nonce {
 				return ask.Unrelated
 			}
-			if find.Order != wire.Newcomers { // nothing says that they can be called
-				f.host.enrolNamed(to, m.Contacts, find.Order == wire.Punchables)
-			}
+			f.host.enrolNamed(to, m.Contacts, find.Order == wire.Punchables)
 			found, heard = f.appendFound(found, to, &find, m.Contacts), true
 			if parts++; parts < min(m.Parts, maxParts) {
 				return ask.Partial

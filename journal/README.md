@@ -149,6 +149,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [loosened-checks](loosened-checks.md) | stated limits and loosened checks, held against the requirements |
 | [stated-limits](stated-limits.md) | the limits reread: which are beyond a fix, and three that were not |
 | [weakened-promises](weakened-promises.md) | 15 promises that had become weaker, and what became of each |
+| [contradictions](contradictions.md) | 22 places where the manual contradicted itself, and which side stands |
 | [last-record](last-record.md) | the last check of what clients sent and got, and what it left unexplained |
 | [carried-over](carried-over.md) | what was kept of the work after `f7e2ce67`, and which code its figures measured |
 | [final-cases](final-cases.md) | the acceptance cases, the audit and the figures on full links at `ad5bfa0e` |

@@ -6,16 +6,20 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/service/client"
+	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
 
 // releasedPositions returns what the second release's follow printed for two blocks, and the cursor after them.
@@ -115,5 +119,32 @@ func TestAnOldNodeIsSentItsOwnPositions(t *testing.T) {
 	}
 	if place, err := command.place(); err != nil || place.Cursor != "" || !slices.Equal(place.Positions, []larkcast.Position{old}) {
 		t.Errorf("it would be sent %+v: %v", place, err)
+	}
+}
+
+func TestAConsumerOnAnOldNodeIsSentItsOwnPositions(t *testing.T) {
+	old := larkcast.Position{BlockID: larkcast.BlockID{Producer: larkcast.Key{1}, Seq: 7, Hash: larkcast.Hash{2}}, Lineage: "0000000112345678"}
+	text, err := json.Marshal(old)
+	must(t, err)
+	dir := t.TempDir()
+	l, err := httpapi.ListenUnix(dir)
+	must(t, err)
+	var taken atomic.Int32
+	node := &httptest.Server{Listener: l, Config: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var place httpapi.Place
+		if json.NewDecoder(r.Body).Decode(&place) == nil && place.Cursor == "" && slices.Equal(place.Positions, []larkcast.Position{old}) {
+			taken.Add(1)
+		}
+		if strings.Contains(r.URL.Path, "events") {
+			w.WriteHeader(http.StatusBadRequest)
+		}
+		_, _ = io.WriteString(w, "null")
+	})}}
+	node.Start()
+	defer node.Close()
+	command := followCommand{Folder: Folder{Data: dir}, Consumer: "app", Positions: new(filepath.Join(dir, "seen"))}
+	must(t, os.WriteFile(*command.Positions, text, 0o600))
+	if err := command.Run(); taken.Load() != 3 {
+		t.Errorf("of the creation, the acknowledgement and the stream, %d had the position: %v", taken.Load(), err)
 	}
 }

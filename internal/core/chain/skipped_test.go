@@ -129,3 +129,27 @@ func TestAValidatorSeeksSkippedBlocksAgainIfTheirHoldersWereOutOfReach(t *testin
 	w.isolate()
 	w.until(80*time.Second, "it has the blocks", func() bool { return validator.holds(missed...) })
 }
+
+// A publish without a number or an ID is refused above blocks that were skipped, and not above expired ones.
+func TestASkipSaysWhetherItsBlocksHadExpired(t *testing.T) {
+	t.Parallel()
+	want := func(w *world, n *node, expired bool) {
+		t.Helper()
+		w.run(time.Minute)
+		n.restart(nil)
+		if skips := n.Store.Skips(n.env.Now()); len(skips) != 1 || skips[0].Expired != expired {
+			t.Errorf("the skips are %+v, want one with Expired %v", skips, expired)
+		}
+	}
+	w, n, _ := skippingWorld(t, 4)
+	want(w, n, false)
+
+	w = newWorld(t, 6, 1)
+	w.history(1, 4, 100)
+	n = w.nodes[5]
+	n.kill()
+	w.history(1, 6, 100)
+	w.run(window + grace + time.Minute)
+	n.restart(nil)
+	want(w, n, true)
+}

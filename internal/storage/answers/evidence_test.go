@@ -59,6 +59,10 @@ func TestABarePublishIsRefusedAboveSkippedBlocksButNotAboveExpiredOnes(t *testin
 	must(t, s.store.SetSkips(store.Skip{Producer: key, First: 6, Last: 5, Deadline: time.Hour}))
 	s.wantDoubt(Request{Content: contentOf("pay")}, AmbiguousError{0, 6})
 	s.publish("pay", "a first try", 6)
+
+	restored := begunAfterBlock5(t)
+	must(t, restored.store.SetSkips(store.Skip{Producer: key, First: 1, Last: 5, Deadline: time.Hour, Expired: true}))
+	restored.publish("pay", "", 6)
 }
 
 func TestAnExpiredNumberIsNotCalledWrong(t *testing.T) {

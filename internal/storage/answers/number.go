@@ -145,10 +145,10 @@ func (r *Request) doubtAbove(accounted, next uint64, latest *block.Header) error
 }
 
 // mayLieUnseen reports whether a request's first try may be among the blocks that the book has never seen. For one that
-// says it is a retry they need only be new to the book. Any other counts them if the node has skipped them, so that they have not expired.
+// says it is a retry they need only be new to the book. Any other counts them if the node has skipped them before they expired.
 func (b *Book) mayLieUnseen(l *ledger, r Request) bool {
-	ofKey := func(s store.Skip) bool { return s.Producer == r.Producer }
-	return l.unseen.seq > 0 && b.recent(l.unseen.made) && (r.ID != "" || slices.ContainsFunc(b.store.Skips(r.Now), ofKey))
+	live := func(s store.Skip) bool { return s.Producer == r.Producer && !s.Expired }
+	return l.unseen.seq > 0 && b.recent(l.unseen.made) && (r.ID != "" || slices.ContainsFunc(b.store.Skips(r.Now), live))
 }
 
 // mayLieBelow reports whether a numbered request may repeat a block that lies before this node's history, and of which

@@ -12,6 +12,8 @@ type Skip struct {
 	First    uint64    `json:"first"`
 	Last     uint64    `json:"last"`
 	Deadline env.Time  `json:"deadline_ns"` // by the store's clock on disk, and by the caller's elsewhere
+	// Expired says that a peer has let them all expire, and not just skipped them too.
+	Expired bool `json:"expired,omitempty"`
 }
 
 // SetSkips durably replaces the skips of some producers.

@@ -82,17 +82,22 @@ func (bs *Bases) SkippedTo(l *logs.Log, first uint64) bool {
 // that base. A new store passes over history as a rule, so it notes one only if all who agree have skipped too.
 func (bs *Bases) noteSkip(l *logs.Log, last uint64) {
 	o := bs.origins.Of(l)
-	expired := func(cl *heads.Claim) bool { return cl.Row.HasSay() && bs.heads.First(cl) > last && !cl.Skipped }
-	if !bs.node.Store.Begun() && slices.ContainsFunc(bs.heads.Claims(l), expired) {
+	expired := slices.ContainsFunc(bs.heads.Claims(l), func(cl *heads.Claim) bool {
+		return cl.Row.HasSay() && bs.heads.First(cl) > last && !cl.Skipped
+	})
+	if !bs.node.Store.Begun() && expired {
 		return
 	}
-	first := l.Through + 1
-	if earlier := bs.skipOf(l.Key); earlier != nil && earlier.First <= earlier.Last {
+	first, earlier := l.Through+1, bs.skipOf(l.Key)
+	if earlier != nil && earlier.First <= earlier.Last {
 		first = earlier.First
 	} else if o.proposal != nil && !o.proposal.Stored {
 		first = max(first, o.proposal.Seq+1) // the operator wants no earlier block
 	}
-	bs.skips.add(store.Skip{Producer: l.Key, First: first, Last: last, Deadline: bs.node.Now() + bs.node.Store.Window()})
+	bs.skips.add(store.Skip{
+		Producer: l.Key, First: first, Last: last, Deadline: bs.node.Now() + bs.node.Store.Window(),
+		Expired: expired && (earlier == nil || earlier.Expired),
+	})
 }
 
 // noteCheckpointed is noteSkip for the node's own checkpoint. That skip has no blocks to seek.

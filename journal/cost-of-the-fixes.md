@@ -15,4 +15,4 @@ Real processes on an otherwise idle virtual machine with 32 AMD EPYC cores, `f7e
 
 All six runs kept all five promises. The host took processors from the very first, which waited 56 s for them where the others waited 1 to 7.
 
-Upload is 9% higher, and which fix causes that is not known. By the medians, the p95 is 5% higher and CPU 3%, which is within the spread of these runs.
+Upload was 9% higher, for [a mistake that is fixed](bugs/held-back-pushes-are-topped-up.md). By the medians, the p95 is 5% higher and CPU 3%, which is within the spread of these runs.

@@ -1,12 +1,14 @@
-# All nodes insist on the first holder of a block that was held up (open)
+# All nodes insisted on the first holder of a block that was held up
 
 **Found by** the schedule 63000189, when timing moved. A developer (a model) traced it by its messages.
 
-**How it shows.** At beta 1, the ten nodes that sent a small block uploaded 3.17 block sizes in the mean, where 3 are allowed.
+**How it showed.** At beta 1, the ten nodes that sent a small block uploaded 3.17 block sizes in the mean, where 3 are allowed.
 
-**Cause.** Its signer corrupted all that it sent for 2 s, so no relay pushed any of it. After 2 s every Pull insists, and a holder may no longer send it elsewhere.
-One node then sent 19 block sizes. Many askers got three copies, presumably from the hedge, which had doubled in the failed rounds.
+**Cause.** Its signer corrupted all that it sent for 2 s, so no relay pushed any of it. A node insisted 2 s after its first Pull, and a holder may then no longer send it elsewhere.
+Those 2 s are for other holders to appear, but they had passed before there was a first. One node then sent 19 block sizes.
 
-**Fix.** None was tried. The 2 s and the hedge's rounds could count from a block's first genuine shred.
+**Fix.** They count from when a peer first sends some of the block, or answers *elsewhere*.
 
-**Test.** 63000189 in `TestSchedulesThatAreStillOpen`. `TestARivalThatNobodyServesHoldsUpNoBlock` still holds that seed to every other kind of rule.
+**Tests.** `TestNobodyInsistsOnTheFirstHoldersOfABlockThatWasHeldUp`. `TestARivalThatNobodyServesHoldsUpNoBlock` holds the schedule to all promises again.
+
+**Cost.** A node that reaches only one holder of such a block can wait 2 s longer. It still insists once the block is 8 s old.

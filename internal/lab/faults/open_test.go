@@ -37,8 +37,6 @@ var openSchedules = map[string]check.Kind{
 	"67287": check.Slow,
 	// A relay pushes a draft's hints, and restarts on an old disk. The producer has lost power too, and streams the same bytes again.
 	"151500047s": check.Flood,
-	// A signer corrupts its block for 2 s. By then every node insists, so one of the first holders serves most of them.
-	"63000189": check.Flood,
 }
 
 func TestSchedulesThatAreStillOpen(t *testing.T) {

@@ -26,3 +26,26 @@ func TestTheLastShredsDoNotWaitForEachDeadHolderInTurn(t *testing.T) {
 	n.want(b, 0, holders...)
 	n.await(time.Second, 1)
 }
+
+// Its signer has sent nothing of use for 3 s, and every other peer has said that it lacks the block.
+func TestNobodyInsistsOnTheFirstHoldersOfABlockThatWasHeldUp(t *testing.T) {
+	r, b := newRig(t, 12), newSample(0, 1, 15_000)
+	n, signer, others := r.nodes[0], r.nodes[1], r.nodes[2:]
+	signer.hold(b, 0)
+	signer.alter = func(wire.Message) wire.Message { return nil }
+	n.want(b, 3*time.Second, signer).Stale = true
+	r.run(3 * time.Second)
+	insisted := false
+	n.alter = func(m wire.Message) wire.Message {
+		pull, is := m.(*wire.Pull)
+		insisted = insisted || is && pull.Insist
+		return m
+	}
+	for _, h := range others {
+		h.hold(b, 6*time.Second)
+	}
+	n.await(time.Second, 1)
+	if insisted {
+		t.Error("it insisted")
+	}
+}

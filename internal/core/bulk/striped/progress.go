@@ -29,7 +29,7 @@ type progress struct {
 	recent        [rateWindow/tick + 1]int // shreds in the tick of the latest, and in those before it
 	// tail is when a stripe near the end of the data first arrived, or env.Never. The producer had sent them all by then.
 	tail env.Time
-	// earliest is the time from which a wait for the push counts, if the block has queued.
+	// earliest is the time from which a wait for the push counts, if the block has queued or was held back.
 	earliest env.Time
 }
 

@@ -135,3 +135,25 @@ func TestAStragglerGoesOnlyWhereItsManifestHas(t *testing.T) {
 		r.run(30 * time.Millisecond)
 	}
 }
+
+// A small relay has sent the last stripe at once. The large ones wait for each other, as this node would.
+func TestAPushThatItsRelaysHeldBackIsNotToppedUp(t *testing.T) {
+	r, b := newRig(50, 1), newSample(0, 1_500_000, 3)
+	for _, p := range r.Contacts {
+		p.RTT = 300 * time.Millisecond
+	}
+	push := func(stripe int) {
+		r.hear(r.Contacts[stripe%len(r.Contacts)], append([]wire.Message{b.manifest(stripe, wire.Leaf)}, b.shreds(stripe)...)...)
+	}
+	last, enough := b.Layout().DataStripes()-1, len(r.Contacts)/2
+	push(last)
+	for stripe := range (advice{push: widePush}).stripes(b.Layout()) {
+		if stripe == 0 || stripe == enough {
+			r.run(150 * time.Millisecond)
+		}
+		push(stripe)
+	}
+	if r.run(time.Second); r.Env.Counts()["top_ups"] > 0 || r.delivered[b.Ref()] == nil {
+		t.Error(r.Env.Counts())
+	}
+}

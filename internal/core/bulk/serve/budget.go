@@ -95,6 +95,7 @@ type account struct {
 	subnet   *usage // or own, at an address that is not public
 	requests env.Bucket
 	seeks    int // that wait
+	waiting  int // its part of Server.waiting
 }
 
 func newBudget(now env.Time, balance float64) budget {
@@ -242,9 +243,12 @@ func (s *Server) demand() float64 {
 		switch subnet := session.SubnetOf(p.Addr); {
 		case serves(p):
 			servers++
-		case !p.Reachable && len(p.Links) == 0 && (subnet == 0 || !subnets[subnet]):
+		case !canServe(p) && (subnet == 0 || !subnets[subnet]):
 			others, subnets[subnet] = others+1, true
 		}
 	}
 	return float64(servers+others) / float64(servers)
 }
+
+// canServe reports whether other nodes behind NAT can pull from a peer.
+func canServe(p *peer.Peer) bool { return p.Reachable || len(p.Links) > 0 }

@@ -24,6 +24,8 @@ const (
 	// An answer is cut to what can leave within these times. Longer refuses fewer requests, and keeps
 	// askers waiting that another holder could have served.
 	repairWait, catchUpWait = 120 * time.Millisecond, 400 * time.Millisecond
+	// Askers compete for the uplink if the answers to others take sharedWait. Their windows keep the queue at about twice that.
+	sharedWait = 20 * time.Millisecond
 	// minQueue lets a stripe through however slow the uplink, and maxQueue bounds the bodies that
 	// queued answers keep in memory however fast.
 	minQueue, maxQueue = 24 << 10, 8 << 20
@@ -61,9 +63,10 @@ type Server struct {
 	budget budget
 	first  firstCopies
 	// queued is the bytes that were granted and have not left.
-	queued [wire.Classes][tiers]int
-	seeks  seeks
-	served map[block.Ref]served
+	queued  [wire.Classes][tiers]int
+	waiting int // of those, the bytes for askers that can pass them on
+	seeks   seeks
+	served  map[block.Ref]served
 	// granted is when the Pulls came whose repeats are ignored.
 	granted map[pullID]env.Time
 }
@@ -128,9 +131,12 @@ func (s *Server) inMemory(ref block.Ref) (parts *assembly.Assembly, young bool) 
 // grant is a request that will be answered. Its bytes count as queued until release.
 type grant struct {
 	to          *peer.Peer
+	account     *account
 	pull        *wire.Pull
+	rare        bool // its block has not spread
 	class       wire.Class
 	tier        int
+	passesOn    bool // its asker can serve others
 	charged     bool // to the budget
 	bytes, read int  // for the answer, and what its read from disk counts as
 }
@@ -166,7 +172,7 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 	if parts != nil {
 		m = heldOf(parts, m)
 	}
-	g := &grant{to: from, pull: m, class: wire.CatchUp, tier: account.tier()}
+	g := &grant{to: from, account: account, pull: m, class: wire.CatchUp, tier: account.tier(), passesOn: canServe(from)}
 	if m.Live && young {
 		g.class = wire.Repair
 	}
@@ -192,7 +198,7 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 	if young {
 		s.served[m.Block] = served{s.served[m.Block].bytes + g.bytes, now}
 	}
-	s.queued[g.class][g.tier] += g.bytes + g.read
+	s.count(g, g.bytes+g.read)
 	if parts != nil {
 		s.answer(g, parts)
 	} else if !s.withParts(h, m.Block, func(parts *assembly.Assembly) { s.answer(g, parts) }) {
@@ -209,8 +215,9 @@ func (s *Server) allot(g *grant, a *account, h *block.Header, age time.Duration)
 	allowed, b := s.budget.allowance(a, g.class)-g.read, s.unspread(h, ref)
 	private, asked := slices.Contains(s.Table.Private(), g.to), fitting(l, g.pull.Parts, math.MaxInt)
 	dry := !private && allowed < max(partCost(l, g.pull.Parts[0]), min(asked, minQueue)) // refuse tiny grants: each costs a disk read
-	contended := room < limit/2 && !private
-	if dry || room < asked {
+	shared := s.waiting-a.waiting > s.limit(sharedWait)
+	contended := (shared || room < limit/2) && !private
+	if dry || shared || room < asked {
 		s.pollIfDue(h, ref, age)
 	}
 	if b != nil && (dry || contended) {
@@ -236,7 +243,7 @@ func (s *Server) allot(g *grant, a *account, h *block.Header, age time.Duration)
 		s.budget.spend(a, g.class, g.bytes+g.read)
 	}
 	if b != nil {
-		b.moved = true
+		b.moved, g.rare = true, true
 		b.sent(l, g.pull.Parts, g.bytes)
 	}
 	return ""
@@ -248,8 +255,7 @@ func (s *Server) room(class wire.Class, tier int) (room, limit int) {
 	if class == wire.Repair {
 		wait, ahead = repairWait, s.Uplink.Backlog(wire.Live)
 	}
-	up, _ := s.Uplink.Rates()
-	limit = min(max(int(up*wait.Seconds()), minQueue), maxQueue)
+	limit = s.limit(wait)
 	// A push that fills the uplink must not shut repair out: this node may be the asker's only source.
 	ahead = min(ahead, limit-minQueue)
 	for _, bytes := range s.queued[class][:tier+1] {
@@ -258,9 +264,23 @@ func (s *Server) room(class wire.Class, tier int) (room, limit int) {
 	return limit - ahead, limit
 }
 
+// limit returns the bytes that may be queued for a wait.
+func (s *Server) limit(wait time.Duration) int {
+	up, _ := s.Uplink.Rates()
+	return min(max(int(up*wait.Seconds()), minQueue), maxQueue)
+}
+
+// count adds bytes to those of a grant that are queued.
+func (s *Server) count(g *grant, bytes int) {
+	s.queued[g.class][g.tier] += bytes
+	if g.passesOn {
+		s.waiting, g.account.waiting = s.waiting+bytes, g.account.waiting+bytes
+	}
+}
+
 // release ends a grant, and gives back the budget for an answer that never left.
 func (s *Server) release(g *grant, sent bool) {
-	if s.queued[g.class][g.tier] -= g.bytes + g.read; !sent && g.charged {
+	if s.count(g, -g.bytes-g.read); !sent && g.charged {
 		s.budget.add(float64(g.bytes))
 	}
 }
@@ -281,9 +301,13 @@ func (s *Server) answer(g *grant, parts *assembly.Assembly) {
 		return
 	}
 	deadline, begun := s.Env.Now()+stale, false
+	class := g.class
+	if g.rare { // all nodes wait for it, so it goes ahead of spare stripes
+		class = wire.Repair
+	}
 	parts.Hold()
 	if !s.Uplink.Queue(uplink.Run{
-		To: g.to, Class: g.class, Block: parts.Ref, Rank: int64(g.tier), Messages: messages,
+		To: g.to, Class: class, Block: parts.Ref, Rank: int64(g.tier), Messages: messages,
 		Wanted: func() bool {
 			if s.Env.Now() > deadline {
 				s.refuse(g.to, g.pull, wire.Busy, "drop_pull_stale")

@@ -7,7 +7,7 @@
 **Cause.** Its signer corrupted all that it sent for 2 s, so no relay pushed any of it. A node insisted 2 s after its first Pull, and a holder may then no longer send it elsewhere.
 Those 2 s are for other holders to appear, but they had passed before there was a first. One node then sent 19 block sizes.
 
-**Fix.** They count from when a peer first sends some of the block, or answers *elsewhere*.
+**Fix.** They count from the first Pull that brings a true shred, *busy* or *elsewhere*.
 
 **Tests.** `TestNobodyInsistsOnTheFirstHoldersOfABlockThatWasHeldUp`. `TestARivalThatNobodyServesHoldsUpNoBlock` holds the schedule to all promises again.
 

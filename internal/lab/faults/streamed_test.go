@@ -19,8 +19,6 @@ func init() {
 		"25000012s": check.Slow,
 		// A key has forked in a partition. When that heals, nodes with slow disks are unready while they fetch the other branch.
 		"25000170s": check.Slow,
-		// Of 25 nodes, 19 lose their blocks and catch up at once.
-		"25000314fs": check.Slow,
 	})
 }
 

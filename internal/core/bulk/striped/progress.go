@@ -69,10 +69,11 @@ func (p *progress) steady(now env.Time) bool {
 
 // due returns when the push is overdue, if the stripes' paths differ by spread.
 func (p *progress) due(spread time.Duration) env.Time {
+	silent := max(p.latest, p.earliest) + stall
 	if p.tail == env.Never {
-		return max(p.latest, p.earliest) + stall
+		return silent
 	}
-	return max(min(p.latest+stall, p.tail+spread), p.earliest+spread)
+	return min(silent, max(p.tail, p.earliest)+spread)
 }
 
 // promises reports whether asking for the missing shreds would not help: the downlink is busy, or they will be

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -50,5 +51,15 @@ func TestATopUpSparesTheProducerOnceTheShredsAreShed(t *testing.T) {
 	f.topUp(spare + 1)
 	if r.run(time.Second); len(*got) > 0 {
 		t.Errorf("it pushed stripes %v", *got)
+	}
+}
+
+// Relays that were blamed in an overload make the planned time seconds long.
+func TestSilenceEndsAPushThatHasQueued(t *testing.T) {
+	p := progress{layout: newSample(0, 200_000, 3).Layout(), tail: env.Never}
+	p.postpone(time.Second)
+	p.add(1200*time.Millisecond, p.layout.DataStripes()-1)
+	if wait := p.due(4*time.Second) - p.latest; wait != stall {
+		t.Errorf("it is awaited for %v after its last shred", wait)
 	}
 }

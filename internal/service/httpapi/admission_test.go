@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -65,6 +66,19 @@ func TestABodyThatWouldBeMisunderstoodIsRefused(t *testing.T) {
 		request.Header.Set("Content-Type", kind)
 		if api.ServeHTTP(answer, request); answer.Code != http.StatusBadRequest {
 			t.Errorf("%s got %d %s", line, answer.Code, answer.Body)
+		}
+	}
+}
+
+func TestAnEmptyBodyInChunksIsNoBody(t *testing.T) {
+	api := httpapi.New(nodetest.Running(t, 1)[0].Node, httpapi.Options{})
+	for line, want := range map[string]int{"DELETE /v1/members": http.StatusNoContent, "GET /v1/events/blocks?consumer=nobody": http.StatusNotFound} {
+		for body, want := range map[string]int{"": want, "{}": http.StatusBadRequest} {
+			method, path, _ := strings.Cut(line, " ")
+			request, answer := httptest.NewRequest(method, path, io.NopCloser(strings.NewReader(body))), httptest.NewRecorder()
+			if api.ServeHTTP(answer, request); request.ContentLength != -1 || answer.Code != want {
+				t.Errorf("%s with %q got %d %s", line, body, answer.Code, answer.Body)
+			}
 		}
 	}
 }

@@ -55,6 +55,15 @@ func send(w http.ResponseWriter, status int, kind string, size int, body io.Read
 	}
 }
 
+// hasBody is for requests that take none. Some clients and proxies send even an empty one in chunks, so it may read a byte.
+func hasBody(r *http.Request) bool {
+	if r.ContentLength >= 0 {
+		return r.ContentLength > 0
+	}
+	_, err := io.CopyN(io.Discard, r.Body, 1)
+	return !errors.Is(err, io.EOF)
+}
+
 // readBody returns a request's whole body, which holds at most limit bytes.
 func readBody(r *http.Request, what string, limit int64) ([]byte, error) {
 	if err := checkLength(r, what, limit); err != nil {

@@ -33,7 +33,7 @@ func (a api) setMembers(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a api) resetMembers(w http.ResponseWriter, r *http.Request) error {
-	if r.ContentLength != 0 {
+	if hasBody(r) {
 		return invalid("this resets all members, and takes no body: to remove some, PUT the others")
 	}
 	return noContent(w, a.node.ResetMembers())

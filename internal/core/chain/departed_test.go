@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -183,21 +184,146 @@ func TestAStreamGetsNoForgedVersionOfARemovedKeysExpiredBlock(t *testing.T) {
 	}
 }
 
-// No rule can take it, and refuse a thief's: see journal/changes-of-producers.md.
 func TestABlockWhoseHoldersAreStoppedForLongAfterItsKeysRemovalSpreads(t *testing.T) {
-	knownbug.Expect(t, "lacks the confirmed block")
+	t.Parallel()
 	w, last := partedWorld(t, 12, 1)
 	w.setNetwork(w.nodes, removing)
-	for _, n := range w.nodes[:4] {
-		n.kill()
-	}
-	w.run(2 * window)
-	w.isolate()
-	for _, n := range w.nodes[:4] {
-		n.restart(nil)
-	}
+	w.stopWhile(w.nodes[:4], func() { w.run(2 * window) })
 	if w.run(time.Minute); !w.nodes[11].holds(last) {
 		t.Error("the large side lacks the confirmed block")
+	}
+}
+
+// stopWhile has some nodes down while something happens, and ends any partition.
+func (w *world) stopWhile(nodes []*node, happens func()) {
+	for _, n := range nodes {
+		n.kill()
+	}
+	happens()
+	w.isolate()
+	for _, n := range nodes {
+		n.restart(nil)
+	}
+}
+
+func TestAMinoritysBlockSpreadsThoughMostNodesWereStoppedAcrossItsKeysRemoval(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12, 1)
+	w.history(1, 1, 100)
+	var last *block.Header
+	w.stopWhile(w.nodes[4:], func() {
+		w.run(2 * window)
+		last = w.nodes[0].publish(100)
+		w.setNetwork(w.nodes[:4], removing)
+	})
+	if w.run(time.Minute); !w.nodes[11].holds(last) {
+		t.Error("the large side lacks the confirmed block")
+	}
+}
+
+func TestASiblingWhoseHoldersAreStoppedForLongAfterItsKeysRemovalSpreads(t *testing.T) {
+	t.Parallel()
+	w, last := partedWorld(t, 12, 1)
+	body := w.body(100)
+	for _, n := range w.nodes[4:] {
+		n.push(w.sign(0, last.Seq, last.Prev, body), body)
+	}
+	w.run(5 * time.Second)
+	w.setNetwork(w.nodes, removing)
+	w.stopWhile(w.nodes[:4], func() { w.run(window + grace/2) })
+	w.until(time.Minute, "the large side has the sibling", func() bool { return w.nodes[11].holds(last) })
+}
+
+// backdate has a node hold a new block of the first key, and call it so old.
+func (w *world) backdate(n *node, parent *block.Header, age time.Duration) *block.Header {
+	body := w.body(100)
+	h := w.sign(0, parent.Seq+1, parent.Hash, body)
+	if err := n.Store.SaveAll([]store.Item{{Header: h, Body: body, Downtime: age}}, n.env.Now())[0]; err != nil {
+		w.t.Fatal(err)
+	}
+	n.restart(nil)
+	w.run(time.Minute)
+	return h
+}
+
+// longRemoved returns a world whose only key has one block, and left two windows ago.
+func longRemoved(t *testing.T) (*world, *block.Header) {
+	w := newWorld(t, 6, 1)
+	last := w.history(1, 1, 100)[0]
+	w.setNetwork(w.nodes, removing)
+	w.run(2 * window)
+	return w, last
+}
+
+// It looks like a holder that was stopped: see journal/changes-of-producers.md.
+func TestAnOldPeerThatLiesAboutAgesCannotExtendARemovedKeyAfterItsHour(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "has taken the block")
+	if w, last := longRemoved(t); w.nodes[5].holds(w.backdate(w.nodes[1], last, 2*window)) {
+		t.Error("the node has taken the block")
+	}
+}
+
+func TestAJurorIsNoWitnessForABlockFromAfterTheHour(t *testing.T) {
+	t.Parallel()
+	if w, last := longRemoved(t); w.nodes[5].holds(w.backdate(w.nodes[1], last, window/2)) {
+		t.Error("the node has taken the block")
+	}
+}
+
+func TestOnlyAJurorIsALateWitness(t *testing.T) {
+	t.Parallel()
+	w, last := longRemoved(t)
+	newcomer := &node{world: w, index: 6, private: keyOf(6), key: ident.KeyOf(keyOf(6)), disk: memfs.New()}
+	w.nodes = append(w.nodes, newcomer)
+	newcomer.start()
+	w.ready(newcomer)
+	for _, n := range []*node{w.nodes[0], newcomer} {
+		if w.nodes[5].holds(w.backdate(n, last, 2*window)) {
+			t.Errorf("the node has taken the block of node %d", n.index)
+		}
+	}
+}
+
+func TestJurorsGetOneHearingThoughTheNodeRestarts(t *testing.T) {
+	t.Parallel()
+	w, last := longRemoved(t)
+	last = w.backdate(w.nodes[1], last, 2*window)
+	w.run(2 * window)
+	w.nodes[5].restart(nil)
+	w.ready(w.nodes[5])
+	if h := w.backdate(w.nodes[1], last, 5*window); w.nodes[4].holds(h) || w.nodes[5].holds(h) {
+		t.Errorf("a block was taken after the hearing; by the node that restarted: %v", w.nodes[5].holds(h))
+	}
+}
+
+func TestNodesThatAreEachOthersJuryGetTheBlocksOfAReturnThatBothMissed(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 8, 1)
+	listed, away, rest := *w.network, w.nodes[1:3], append(w.nodes[:1:1], w.nodes[3:]...)
+	for _, n := range w.nodes[:3] {
+		n.start()
+	}
+	w.ready(w.nodes[:3]...)
+	w.run(time.Minute)
+	w.setNetwork(w.nodes[:3], removing)
+	for _, n := range w.nodes[3:] {
+		n.start()
+	}
+	w.run(2 * window)
+	for _, n := range away {
+		n.kill()
+	}
+	w.setNetwork(rest, func(n *network.Network) { *n = listed })
+	w.run(15 * time.Second)
+	missed := w.nodes[0].publish(100)
+	w.run(5 * time.Second)
+	w.setNetwork(rest, removing)
+	for _, n := range away {
+		n.restart(nil)
+	}
+	if w.ready(away...); !away[0].holds(missed) || !away[1].holds(missed) {
+		t.Error("a returner is ready without the confirmed block")
 	}
 }
 

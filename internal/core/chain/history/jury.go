@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
@@ -14,9 +15,12 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// A closed history must be able to grow at any time, since the node may have missed a list in which the key returned. But
-// whoever has the key could then publish on any later day, by starting more nodes than there are. So after the deadline
-// most peers also need a third of the key's jury: some peers that the node knew at the removal.
+// A closed history must be able to grow at any time: its holders may have been stopped, or the node may have missed a list
+// in which the key returned. But whoever has the key must not publish on any later day by starting some nodes. So after the
+// deadline the key's jury decides, which is some peers that the node knew at the removal:
+//
+//   - One juror is a witness for blocks from before the deadline. The first such block opens the only hearing, which lasts a window.
+//   - Most peers need a third of the jury, except at a start. The jurors may then have missed the same list.
 
 func juror(key ident.Key) uint64 { return uint64(wire.ProducerOf(key)) }
 
@@ -48,17 +52,43 @@ func (es *Endings) juryOf(l *logs.Log) store.Jury {
 	return cmp.Or(es.closures.Of(l).jury, es.firstPeers)
 }
 
-// juryAllows reports whether enough jurors hold what most peers do. Those that are gone, or sign with the key, do not count.
+// sits reports whether a peer is in a key's jury. One that signs with the key is not.
+func (es *Endings) sits(l *logs.Log, p *peer.Peer) bool {
+	jury := es.juryOf(l)
+	return slices.Contains(jury[:], juror(p.Key)) && p.Key != l.Key && !es.claims(l, p, func(cl *heads.Claim) bool { return cl.FromSigner(l) })
+}
+
+// juryAllows reports whether enough jurors hold what most peers do. Those that are gone do not count.
 func (es *Endings) juryAllows(l *logs.Log, holds func(*peer.Peer) bool) bool {
-	if es.takesAnyPeer(l) {
+	if es.takesAnyPeer(l) || l.Former && es.readiness.Starting() {
 		return true
 	}
-	jury := es.juryOf(l)
-	present := slices.DeleteFunc(slices.Clone(es.node.Contacts()), func(p *peer.Peer) bool {
-		return !slices.Contains(jury[:], juror(p.Key)) || p.Suspect() || p.Key == l.Key ||
-			es.claims(l, p, func(cl *heads.Claim) bool { return cl.FromSigner(l) })
-	})
+	present := slices.DeleteFunc(slices.Clone(es.node.Contacts()), func(p *peer.Peer) bool { return p.Suspect() || !es.sits(l, p) })
 	return 3*local.Count(present, holds) >= len(present)
+}
+
+// hearJuror lets in a former key's block that a juror has listed after the deadline, and that nothing else lets in.
+func (es *Endings) hearJuror(l *logs.Log, from *peer.Peer, e *wire.Entry) {
+	closed, now, h, window := es.closures.Of(l), es.node.Now(), &e.Header, es.node.Store.Window()
+	until := closed.deadline + cmp.Or(closed.hearing, now-closed.deadline+window)
+	if !l.Former || closed.ceiling == 0 || now < closed.deadline || now >= until || e.Bare || h.Producer != l.Key {
+		return
+	}
+	age := time.Duration(e.AgeMs) * time.Millisecond
+	inTime := now-age-time.Duration(e.DownMs)*time.Millisecond <= closed.deadline+closed.unnoticed
+	if !inTime || h.Seq > es.ceiling(l) || !es.sits(l, from) || !es.claims(l, from, func(cl *heads.Claim) bool { return cl.Closed }) {
+		return
+	}
+	switch sibling := es.attestedOf(l, h.Ref()); {
+	case h.Seq > es.LastTaken(l) && es.node.GenuineFrom(from, h):
+		closed.end, closed.endTip = h.Seq, 0
+	case sibling != nil && age <= window && !es.node.Store.Has(h):
+		sibling.until = max(sibling.until, until)
+	default:
+		return
+	}
+	closed.hearing = until - closed.deadline
+	es.Save(l)
 }
 
 // claims reports whether a peer has a claim that matches.

@@ -26,9 +26,7 @@ type attested struct {
 
 // hearWitnesses raises the end of a former producer's history to the most that a witness holds.
 func (es *Endings) hearWitnesses(l *logs.Log) {
-	closed := es.closures.Of(l)
-	removed := closed.deadline - es.node.Store.Window()
-	ceiling := closed.ceiling + es.node.BlocksIn(max(0, min(es.node.Now(), closed.deadline)-removed))
+	closed, ceiling := es.closures.Of(l), es.ceiling(l)
 	for _, cl := range es.heads.Claims(l) {
 		for _, seq := range [...]uint64{cl.Through, cl.Start - 1} {
 			if es.node.Now() < es.witnessUntil(l, cl, seq) && closed.end < ceiling && seq > max(closed.end, l.Through) {
@@ -36,6 +34,13 @@ func (es *Endings) hearWitnesses(l *logs.Log) {
 			}
 		}
 	}
+}
+
+// ceiling returns the highest number for which a witness counts.
+func (es *Endings) ceiling(l *logs.Log) uint64 {
+	closed := es.closures.Of(l)
+	removed := closed.deadline - es.node.Store.Window()
+	return closed.ceiling + es.node.BlocksIn(max(0, min(es.node.Now(), closed.deadline+closed.unnoticed)-removed))
 }
 
 // witnessUntil returns until when one peer's word is enough for a number that it holds. After the deadline, what was confirmed

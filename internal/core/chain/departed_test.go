@@ -211,11 +211,16 @@ func TestAMinoritysBlockSpreadsThoughMostNodesWereStoppedAcrossItsKeysRemoval(t 
 	w := newWorld(t, 12, 1)
 	w.history(1, 1, 100)
 	var last *block.Header
+	w.walled = func(a, b int) bool { return (a < 4) != (b < 4) }
 	w.stopWhile(w.nodes[4:], func() {
 		w.run(2 * window)
 		last = w.nodes[0].publish(100)
 		w.setNetwork(w.nodes[:4], removing)
 	})
+	w.ready(w.nodes[4:]...)
+	w.walled = nil
+	w.isolate()
+	w.redial()
 	if w.run(time.Minute); !w.nodes[11].holds(last) {
 		t.Error("the large side lacks the confirmed block")
 	}

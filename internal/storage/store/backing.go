@@ -15,9 +15,10 @@ import (
 //
 //  1. The part that it takes on most peers, if they have no more room than this store.
 //  2. The part that it takes on one such peer, until the store is short.
-//  3. Whatever the peers' room, its blocks from before a change of the list, if its whole history fits without making the store short.
+//  3. Whatever the peers' room, its blocks from before a change of the list, if they all fit without making the store short.
 //
-// The last two end at the part that the key had under a recent list.
+// The last two take no late block that cannot have been confirmed, and end at the key's share, or its part under a recent list.
+// The node may have missed a list, so that bounds a closed key's earlier blocks only if it has seen the key outgrow its share.
 
 const (
 	// WholeRoom is the unit of the parts that peers tell. Halves, thirds and eighths are exact in it.
@@ -37,11 +38,16 @@ type Holding struct {
 // Backing is what most peers hold of a key, and what one does. Only peers with no more room count for those.
 type Backing struct {
 	Most, One Holding
-	End       uint64 // of the history, by peers with any room
-	Bytes     int64  // of the blocks from this node's base on, at the least, or zero if no peer's part tells
+	// Confirmable is the number through which a closed key's blocks may have been confirmed.
+	Confirmable uint64
+	End         uint64 // of the blocks that are Owed, by peers with any room
+	// The blocks after one number and through another take so many bytes, by their headers.
+	After, Measured uint64
+	Bytes           int64
 }
 
 // tenure is a key's time in a list so short that its equal part was over an eighth of the room.
+// With an Among of zero, it is instead a moment at which the key outgrew its share.
 type tenure struct {
 	Producer ident.Key `json:"producer"`
 	Among    int64     `json:"among"` // so many producers
@@ -107,6 +113,49 @@ func (s *Store) NoteList(producers []ident.Key, now env.Time) {
 	s.space.tenures = next
 }
 
+// NoteOutgrown records that a producer has just published beyond its share. It becomes durable as NoteList does.
+func (s *Store) NoteOutgrown(producer ident.Key, now env.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.space.outgrew(producer) {
+		others := slices.DeleteFunc(slices.Clone(s.space.tenures), func(t tenure) bool { return t.Producer == producer && t.Among == 0 })
+		s.space.tenures = append(others, tenure{Producer: producer, Ended: max(1, s.epoch+now)})
+	}
+}
+
+func (p *space) outgrew(producer ident.Key) bool {
+	return p.lately(producer, func(t tenure) bool { return t.Among == 0 })
+}
+
+// lately reports whether a key has a tenure that matches, and that has ended within the retention.
+func (p *space) lately(producer ident.Key, match func(tenure) bool) bool {
+	return slices.ContainsFunc(p.tenures, func(t tenure) bool {
+		return t.Producer == producer && t.Ended != 0 && p.index.clock-t.Ended < p.index.retention && match(t)
+	})
+}
+
+// MayOutgrow reports whether a change of producers can have left a key with more blocks than its share takes, and it is far enough on for that to matter.
+func (s *Store) MayOutgrow(producer ident.Key) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	h := s.index.of(producer)
+	return (h.greedy || h.bytes >= s.space.unit()) && (h.closed || s.space.lately(producer, func(t tenure) bool { return t.Among > 0 }))
+}
+
+// Owed reports whether a block is one of those for which peers with any room can raise a key's share.
+func (s *Store) Owed(header *block.Header, published env.Time) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.space.owed(s.index.sharer(header.Producer), header, s.epoch+published)
+}
+
+func (p *space) owed(h *history, header *block.Header, published time.Duration) bool {
+	if h.closed {
+		return header.Seq <= p.backing[header.Producer].Confirmable || !p.index.isLate(h, header, published, env.Never)
+	}
+	return p.lately(header.Producer, func(t tenure) bool { return t.Among > 0 && published <= t.Ended })
+}
+
 func (s *Store) tenuresUnwritten() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -124,33 +173,34 @@ func (p *space) backed(h *history, header *block.Header, published time.Duration
 	if covers(b.Most) {
 		return true
 	}
-	if free < room/minSegments {
+	owed := p.owed(h, header, published)
+	if free < room/minSegments || h.closed && !owed {
 		return false
 	}
 	retired := h.closed && !h.unlisted
 	witnessed := covers(b.One) && (!retired || !h.hasOther(header))
-	if witnessed && p.shareLeft(h, held-h.bytes, free) >= 0 {
+	// A part of a history that can never be finished would only take the producers' room.
+	waiting := held - h.bytes - blocklog.Footprint(header)
+	fits := owed && header.Seq <= b.End && !h.hasOther(header) && h.bytesLacking(header, b) <= float64(free+waiting-room/minSegments)
+	switch {
+	case !witnessed && !fits:
+		return false
+	case p.shareLeft(h, held-h.bytes, free) >= 0:
+		return true
+	case h.closed && !p.index.isLate(h, header, published, env.Never) && !p.outgrew(header.Producer):
 		return true
 	}
-	// A part of a history that can never be finished would only take the producers' room.
-	rest, waiting := h.bytesLacking(header, b), held-h.bytes-blocklog.Footprint(header)
-	fits := header.Seq <= b.End && !h.hasOther(header) && rest <= float64(free+waiting-room/minSegments)
-	// A closed key that was never removed here had a part that the node cannot know. No single peer can lengthen its history.
-	if h.closed && h.removal.Ceiling == 0 {
-		return witnessed || fits
-	}
-	return slices.ContainsFunc(p.tenures, func(t tenure) bool {
-		recent := t.Producer == header.Producer && t.Ended != 0 && p.index.clock-t.Ended < p.index.retention
-		return recent && held <= room/t.Among && (witnessed || fits && published <= t.Ended)
+	return p.lately(header.Producer, func(t tenure) bool {
+		return t.Among > 0 && held <= room/t.Among && (witnessed || h.closed || published <= t.Ended)
 	})
 }
 
-// bytesLacking estimates what a history would still lack if it had one more block. It errs low, since a refusal can strand blocks.
+// bytesLacking returns what a history would still lack if it had one more block. Blocks that are not measured yet count as small ones.
 func (h *history) bytesLacking(header *block.Header, b Backing) float64 {
-	size := blocklog.Footprint(header)
+	size, measured := blocklog.Footprint(header), int64(0)
 	if b.Bytes > 0 {
-		return float64(b.Bytes - h.bytes - size)
+		measured = b.Bytes - h.bytesFrom(b.After+1) - size
 	}
-	lacking := b.End - min(b.End, h.beginsAfter().Seq+h.numbers+1)
-	return float64(lacking) * min(float64(size), float64(h.bytes+size)/float64(h.numbers+1))
+	unmeasured := b.End - min(b.End, max(b.Measured, h.beginsAfter().Seq+h.numbers+1))
+	return float64(measured) + float64(unmeasured)*min(float64(size), float64(h.bytes+size)/float64(h.numbers+1))
 }

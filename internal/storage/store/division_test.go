@@ -24,6 +24,7 @@ const (
 type tenant struct {
 	key             ident.Key
 	listed, removed bool
+	outgrew         bool
 	blocks          uint64
 	held, late      int64
 	most            int64 // the largest equal part that it has had
@@ -104,18 +105,24 @@ func (d *division) offer(k *tenant, b store.Backing) bool {
 		}
 	}
 	pooled := !isLate || late+size <= anEighth
+	witnessed := covers(b.One) && left >= anEighth && (!isLate || item.Header.Seq <= b.Confirmable)
+	unbounded := !k.listed && !isLate && !k.outgrew
 	if err != nil {
 		never(2, k.listed && held <= equal && left >= 0)
 		never(3, k.listed && held <= dividedRoom/producers && left >= max(0, anEighth-late))
 		never(11, covers(b.Most) && left >= 0)
-		never(12, covers(b.One) && held <= k.most && left >= anEighth)
+		never(12, witnessed && (unbounded || held <= k.most))
 		never(4, pooled && held <= anEighth && left >= anEighth)
+		if k.listed {
+			k.outgrew = true
+			d.s.NoteOutgrown(k.key, d.now)
+		}
 		return false
 	}
 	switch {
 	case covers(b.Most):
-	case covers(b.One) && left >= anEighth:
-		never(12, (k.listed || k.removed) && held > max(k.most, dividedRoom/min(producers+1, 3)))
+	case witnessed:
+		never(12, !unbounded && held > max(k.most, dividedRoom/min(producers+1, 3)))
 	default:
 		never(5, !pooled)
 		never(6, k.listed && held > dividedRoom/min(producers, 3))
@@ -147,7 +154,7 @@ func TestTheDivisionHoldsThroughRandomChangesOfMembers(t *testing.T) {
 				d.relist()
 				for range d.r.IntN(5) {
 					k := d.tenants[d.r.IntN(5)]
-					b := store.Backing{Most: d.holding(), One: d.holding()}
+					b := store.Backing{Most: d.holding(), One: d.holding(), Confirmable: d.r.Uint64N(200)}
 					for n := 1 << d.r.IntN(8); n > 0 && d.offer(k, b); n-- {
 					}
 				}

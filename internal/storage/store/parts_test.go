@@ -187,7 +187,7 @@ func TestLargeBlocksOfARetiredKeyKeepOutNoneOfItsSmallOnes(t *testing.T) {
 func TestSmallBlocksLetNoRetiredHistoryFillAStoreThatItCannotFit(t *testing.T) {
 	s := roomFor60(t, memfs.New())
 	s.SetProducers(1, onlyBob, st.Alice)
-	s.SetBacking(st.Alice, store.Backing{End: 270, Bytes: 70 * 100_000})
+	s.SetBacking(st.Alice, store.Backing{End: 270, After: 200, Measured: 270, Bytes: 70 * 100_000})
 	for range 200 {
 		st.Save(t, s, time.Second, next(s, st.Alice, 100))
 	}

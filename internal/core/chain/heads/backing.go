@@ -1,13 +1,13 @@
 package heads
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -19,41 +19,29 @@ func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
 	var (
 		b        store.Backing
 		parts    []uint8
-		sizes    []int64
-		replicas []store.Holding
+		replicas []uint64
 	)
+	set := tb.claimsBy.Of(l)
 	for _, cl := range tb.Claims(l) {
-		// A peer that has yet to remove the key lets it go on, so what it holds is no finished history.
-		witness := cl.Witnesses(l) && (cl.Closed || !l.Closed())
+		witness, alike := cl.backs(l), cl.Part != 0 && tb.node.Store.Matches(cl.RoomKiB)
 		if witness {
-			b.End = max(b.End, cl.Last())
+			b.End, set.confirmable = max(b.End, cl.Last()), max(set.confirmable, min(cl.Confirmable, cl.Last()))
 		}
-		if witness && cl.Part > 1 && cl.Base >= l.Base {
-			sizes = append(sizes, int64(min(cl.RoomKiB, 1<<40)<<10/store.WholeRoom)*int64(cl.Part-1))
+		if witness && alike && !cl.FromSigner(l) { // a larger pool takes more unconfirmed blocks
+			if replicas = append(replicas, cl.Through); cl.Part > b.One.Part {
+				b.One = store.Holding{Through: cl.Last(), Part: cl.Part}
+			}
 		}
-		if cl.Part == 0 || !tb.node.Store.Matches(cl.RoomKiB) {
-			continue
-		}
-		if witness && !cl.FromSigner(l) {
-			replicas = append(replicas, store.Holding{Through: cl.Last(), Part: cl.Part})
-		}
-		if respondents.Has(cl.Row) {
+		if alike && respondents.Has(cl.Row) {
 			parts = append(parts, cl.Part)
 		}
 	}
-	needed := 1
-	if l.Closed() && l.Retired == nil { // what a removed key has left with fewer cannot have been confirmed
-		needed = max(1, tb.node.Network.Confirmations)
+	if spare := len(replicas) - max(1, tb.node.Network.Confirmations); l.Former && spare >= 0 {
+		slices.Sort(replicas)
+		set.confirmable = max(set.confirmable, replicas[spare])
 	}
-	if len(replicas) >= needed {
-		slices.SortStableFunc(replicas, func(a, b store.Holding) int { return cmp.Compare(b.Part, a.Part) })
-		b.One = replicas[needed-1]
-	}
-	if slices.Sort(sizes); len(sizes) > 0 {
-		b.Bytes = sizes[(len(sizes)-1)/2]
-	}
-	if l.Retired != nil {
-		b.End = l.Retired.Seq
+	if b.Confirmable = tb.confirmable(l); l.Retired != nil {
+		b.End, b.Confirmable = l.Retired.Seq, l.Retired.Seq
 	}
 	if local.OverHalf(len(parts), respondents.Count) {
 		slices.Sort(parts)
@@ -65,6 +53,51 @@ func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
 		}
 	}
 	tb.limiter.Back(l, b)
+	tb.measure(l)
+}
+
+// backs reports whether a claim's word counts for room. A peer that has yet to remove the key lets it go on, so what it holds is no finished history.
+func (cl *Claim) backs(l *logs.Log) bool { return cl.Witnesses(l) && (cl.Closed || !l.Closed()) }
+
+// measure asks a holder for the next headers whose sizes the limiter needs.
+func (tb *Table) measure(l *logs.Log) {
+	page := tb.limiter.NextPage(l)
+	if page == nil {
+		return
+	}
+	var holders []*peer.Peer
+	for _, cl := range tb.Claims(l) {
+		if cl.backs(l) && cl.Row.State < Silent && cl.Base <= page[0].First && page[0].First <= cl.Last() {
+			holders = append(holders, cl.Row.Peer)
+		}
+	}
+	if p := tb.node.Pick(holders); p != nil && tb.Enter(p).lists.Take(tb.node.Now(), 1, local.ListRate, local.ListBurst) {
+		tb.RequestHeaders(l, p, 0, page, false)
+	}
+}
+
+// confirmable returns the number through which a former key's blocks may have been confirmed: enough replicas have held
+// them, or a node did while it was cut off. The other replicas of such a node may have died before anybody could count them.
+func (tb *Table) confirmable(l *logs.Log) uint64 {
+	if !l.Former {
+		return 0
+	}
+	return tb.claimsBy.Of(l).confirmable
+}
+
+// noteCutOff notes what the node holds of listed keys while it may be cut off, and one tick longer.
+func (tb *Table) noteCutOff() {
+	was := tb.cutOff
+	if tb.cutOff = tb.memory.Outnumbered(); !was && !tb.cutOff {
+		return
+	}
+	for _, l := range tb.logs.Within(ident.Subtree{}) {
+		set, unseen := tb.claimsBy.Of(l), tb.cutOff && !l.Closed()
+		if unseen || set.unseen {
+			set.confirmable = max(set.confirmable, l.Through)
+		}
+		set.unseen = unseen
+	}
 }
 
 // shortOfPanel returns how many more rows must match to make a panel. A few accomplices can be most of a routine poll.

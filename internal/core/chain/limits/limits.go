@@ -19,6 +19,7 @@ type Limiter struct {
 	upkeep    Upkeep
 
 	usages logs.Slot[Usage]
+	rests  logs.Slot[rest]
 	marks  []*logs.Log // those whose limit is set
 }
 

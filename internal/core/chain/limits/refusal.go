@@ -1,15 +1,14 @@
 package limits
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
-	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // Limit says why a producer's blocks wait.
@@ -42,6 +41,9 @@ func (lm *Limiter) Greedy(l *logs.Log) bool {
 	limit := lm.LimitOf(l)
 	if limit == OverRate && lm.readiness.Starting() && lm.inBacklog(l, l.Through+1) {
 		return false // the limit does not keep that block out, so the start waits for it
+	}
+	if limit == OverShare && lm.readiness.Starting() && lm.node.Now() < lm.rests.Of(l).growsUntil {
+		return false // its blocks may yet turn out to fit
 	}
 	return !lm.node.Signs(l.Key) && (limit == OverRate || limit == OverShare && lm.usages.Of(l).roomy)
 }
@@ -91,25 +93,17 @@ func (lm *Limiter) ShareDisk() {
 	}
 	lm.node.Store.SetProducers(len(n.Producers), n.IsProducer, retired...)
 	lm.node.Store.NoteList(n.Producers, lm.node.Now())
-}
-
-// Back takes what peers hold of a producer. Where they say nothing their last word stands, since blocks may be on their way.
-func (lm *Limiter) Back(l *logs.Log, b store.Backing) {
-	use := lm.usages.Of(l)
-	old := use.backing
-	use.backing = store.Backing{Most: cmp.Or(b.Most, old.Most), One: cmp.Or(b.One, old.One), End: cmp.Or(b.End, old.End), Bytes: cmp.Or(b.Bytes, old.Bytes)}
-	if use.backing == old {
-		return
-	}
-	lm.node.Store.SetBacking(l.Key, use.backing)
-	if use.limit == OverShare && b.Most.Part > max(old.Most.Part, lm.node.Store.Part(l.Key)) {
-		use.pardoned = true
+	for r := range lm.rests.All() {
+		r.notOwed = 0
 	}
 }
 
-// NoteRefused is NoteLimited for a header that has not been taken.
-func (lm *Limiter) NoteRefused(l *logs.Log, h *block.Header, limit Limit) {
+// NoteRefused is NoteLimited for a header of some age that has not been taken.
+func (lm *Limiter) NoteRefused(l *logs.Log, h *block.Header, age time.Duration, limit Limit) {
 	lm.NoteLimited(l, h, limit)
+	if now := lm.node.Now(); limit == OverShare && !l.Closed() && age < min(local.LateAfter, now-lm.node.Started) {
+		lm.node.Store.NoteOutgrown(l.Key, now)
+	}
 	u := lm.usages.Of(l)
 	u.refused = max(u.refused, h.Seq)
 }

@@ -38,8 +38,7 @@ type Usage struct {
 	found uint64
 	// backlog is the number up to which blocks need no room, since most peers held them when the node met them.
 	backlog uint64
-	refused uint64        // the highest number that was refused for a limit
-	backing store.Backing // as the store has it
+	refused uint64 // the highest number that was refused for a limit
 
 	limit        Limit
 	limitedAt    env.Time

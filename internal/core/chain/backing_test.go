@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
@@ -158,6 +157,5 @@ func TestWhatAPartitionConfirmedAfterARemovalSpreadsFromOneSurvivor(t *testing.T
 
 func TestWhatAPartitionConfirmedAfterARemovalSpreadsFromOneSurvivorThatRestarts(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "of 80 confirmed blocks")
 	wantLateBlocksOfOneSurvivor(t, 1, true)
 }

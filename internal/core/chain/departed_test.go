@@ -35,6 +35,22 @@ func TestAForgottenKeysReaderGetsItsBlocks(t *testing.T) {
 	}
 }
 
+// No chain of headers leads down to this block, so it cannot be told from a forged one.
+func TestAnArchiveWithAHoleServesARemovedKeysExpiredBlock(t *testing.T) {
+	t.Parallel()
+	w, reader, archive := archiveWorld(t, 5, 1)
+	if err := archive.Store.Consumers.Create("keep", nil); err != nil {
+		t.Fatal(err)
+	}
+	w.setNetwork(w.nodes, removing)
+	w.run(3 * window)
+	f := stream.Follow(reader.Store, nil)
+	w.until(15*time.Minute, "the stream moves", func() bool { return len(events(f)) > 0 })
+	if reader.Store.Preferred(w.nodes[0].key, 1) == nil {
+		t.Error("the archive's block has not come")
+	}
+}
+
 func TestMostPeersCannotExtendARemovedKeyAfterItsHour(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 10, 1)
@@ -57,6 +73,18 @@ func TestMostOfTheOldPeersCannotExtendARemovedKeyThoughTheyRemoveItToo(t *testin
 	t.Parallel()
 	knownbug.Expect(t, "the node has taken block")
 	wantNoExtension(t, func(w *world) []*block.Header { return w.conspire(w.nodes[0], w.nodes[:6]...) })
+}
+
+// They look like peers that saw the key return while the node was down: see journal/changes-of-producers.md.
+func TestNewcomersCannotExtendARemovedKeyOnANodeThatStartsAmongThem(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the node has taken block")
+	wantNoExtension(t, func(w *world) []*block.Header {
+		forged := w.conspire(w.nodes[0])
+		w.nodes[9].restart(nil)
+		w.ready(w.nodes[9])
+		return forged
+	})
 }
 
 func wantNoExtension(t *testing.T, forge func(*world) []*block.Header) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
@@ -156,10 +157,37 @@ func (p *space) owed(h *history, header *block.Header, published time.Duration) 
 	return p.lately(header.Producer, func(t tenure) bool { return t.Among > 0 && published <= t.Ended })
 }
 
-func (s *Store) tenuresUnwritten() bool {
+// NoteCutOff records whether the node may be cut off from most of the network. It becomes durable as NoteList does.
+func (s *Store) NoteCutOff(cutOff bool, now env.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if cutOff {
+		s.space.cutOffUntil = env.Never
+	} else if s.space.cutOffUntil == env.Never {
+		s.space.cutOffUntil = max(1, s.epoch+now)
+	}
+}
+
+// SavedCutOff returns the highest number of a removed key that was saved before its removal, and before the node's last partition ended, or zero.
+func (s *Store) SavedCutOff(producer ident.Key) uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return !slices.Equal(s.space.tenures, s.writtenTenures)
+	h := s.index.of(producer)
+	if h.removal.Ceiling == 0 || s.space.cutOffUntil == 0 {
+		return 0
+	}
+	by := min(s.space.cutOffUntil, s.index.noticed(h))
+	// The blocks that a node helps to confirm come in order.
+	if later := sort.Search(len(h.entries), func(i int) bool { return h.entries[i].Saved > by }); later > 0 {
+		return h.entries[later-1].Header.Seq
+	}
+	return 0
+}
+
+func (s *Store) notesUnwritten() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return !slices.Equal(s.space.tenures, s.writtenTenures) || s.space.cutOffUntil != s.writtenCutOff
 }
 
 // backed reports whether a block is taken whatever its key's share. With it the key would hold so many bytes, and leave so many free.

@@ -94,8 +94,13 @@ func publishedAt(r *blocklog.Record) time.Duration { return r.Saved - r.Age - r.
 
 // isLate reports whether a block that comes at a time was made after its key's removal. A further version may have been, whatever its age.
 func (x *index) isLate(h *history, header *block.Header, published, comes time.Duration) bool {
-	noticed := h.removal.Deadline - x.window + h.removal.Unnoticed
+	noticed := x.noticed(h)
 	return h.removal.Ceiling > 0 && (published > noticed || comes > noticed && h.hasOther(header))
+}
+
+// noticed returns when the node learned of a key's removal.
+func (x *index) noticed(h *history) time.Duration {
+	return h.removal.Deadline - x.window + h.removal.Unnoticed
 }
 
 // hasOther reports whether another version of a block's number came first.

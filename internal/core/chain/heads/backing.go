@@ -7,7 +7,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -82,22 +81,7 @@ func (tb *Table) confirmable(l *logs.Log) uint64 {
 	if !l.Former {
 		return 0
 	}
-	return tb.claimsBy.Of(l).confirmable
-}
-
-// noteCutOff notes what the node holds of listed keys while it may be cut off, and one tick longer.
-func (tb *Table) noteCutOff() {
-	was := tb.cutOff
-	if tb.cutOff = tb.memory.Outnumbered(); !was && !tb.cutOff {
-		return
-	}
-	for _, l := range tb.logs.Within(ident.Subtree{}) {
-		set, unseen := tb.claimsBy.Of(l), tb.cutOff && !l.Closed()
-		if unseen || set.unseen {
-			set.confirmable = max(set.confirmable, l.Through)
-		}
-		set.unseen = unseen
-	}
+	return max(tb.claimsBy.Of(l).confirmable, min(l.Through, tb.node.Store.SavedCutOff(l.Key)))
 }
 
 // shortOfPanel returns how many more rows must match to make a panel. A few accomplices can be most of a routine poll.

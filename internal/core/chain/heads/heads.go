@@ -43,7 +43,6 @@ type Table struct {
 	compareAll   env.Time
 	claimsBy     logs.Slot[claimSet]
 	unlisted     unlisted
-	cutOff       bool // the node was outnumbered at the last tick
 	checkpointed bool // the operator has said where histories begin
 	heard        func(*logs.Log, *Row, wire.Head)
 }

@@ -6,13 +6,15 @@ import (
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 // oneTightWorld is newWorld with four nodes, of which the last has the room of a tightWorld.
 func oneTightWorld(t *testing.T, producers int) (*world, *node) {
 	w := idleWorld(t, 4, producers)
 	w.network.Confirmations = 2
-	w.nodes[3].disk.SetCapacity(tightRoom*16/15 + 100_000)
+	w.nodes[3].disk.SetCapacity(tightDisk)
 	for _, n := range w.nodes {
 		n.start()
 	}
@@ -158,4 +160,49 @@ func TestWhatAPartitionConfirmedAfterARemovalSpreadsFromOneSurvivor(t *testing.T
 func TestWhatAPartitionConfirmedAfterARemovalSpreadsFromOneSurvivorThatRestarts(t *testing.T) {
 	t.Parallel()
 	wantLateBlocksOfOneSurvivor(t, 1, true)
+}
+
+func TestAJoinerMeasuresOnlyTheBlocksInsideTheWindow(t *testing.T) {
+	t.Parallel()
+	eachWayToLeave(t, func(t *testing.T, leave func(*world, []*node)) {
+		w, joiner := oneTightWorld(t, 1)
+		joiner.kill()
+		for _, n := range w.nodes[:3] {
+			n.disk.SetCapacity(4 * tightRoom)
+		}
+		w.nodes[0].publishMany(70, tightBlock)
+		w.run(window + 10*time.Second)
+		owed := w.nodes[0].publishMany(60, tightBlock)
+		leave(w, w.nodes[:3])
+		disk := memfs.New()
+		disk.SetCapacity(tightDisk)
+		joiner.restart(disk)
+		if w.ready(joiner); !joiner.holds(owed...) || joiner.Store.Count(w.nodes[0].key) != 60 {
+			t.Errorf("the joiner is ready with %v", joiner.Store.Ranges(w.nodes[0].key))
+		}
+	})
+}
+
+func TestLateBlocksSpreadThoughAReplicaIsAStandbyOrHasMoreRoom(t *testing.T) {
+	t.Parallel()
+	for _, standby := range []bool{false, true} {
+		w := tightWorld(t, 7, 1)
+		if standby {
+			w.nodes[1].alter = func(m wire.Message) wire.Message {
+				if heads, ok := m.(*wire.Heads); ok && len(heads.Heads) > 0 {
+					heads.Heads[0].Signs = true
+				}
+				return m
+			}
+		} else {
+			w.nodes[1].disk.SetCapacity(2 * tightDisk)
+		}
+		w.setNetwork(w.nodes[3:], replacing(w.nodes[6]))
+		w.run(3 * time.Second)
+		confirmed := w.nodes[0].publishMany(45, tightBlock)
+		w.setNetwork(w.nodes[:3], func(*network.Network) {})
+		if w.run(20 * time.Second); !w.nodes[6].holds(confirmed...) {
+			t.Errorf("the replica is a standby: %v; a node holds %v", standby, w.nodes[6].Store.Ranges(w.nodes[0].key))
+		}
+	}
 }

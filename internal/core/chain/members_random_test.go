@@ -20,6 +20,7 @@ var memberSeeds = flag.Uint64("member-schedules", 24, "how many schedules of cha
 // Every node of a succession has room for a hundred blocks.
 const (
 	tightRoom  = 8 << 20
+	tightDisk  = tightRoom*16/15 + 100_000 // with the margin and the small files
 	tightBlock = tightRoom/100 - 1000
 )
 
@@ -28,7 +29,7 @@ func tightWorld(t *testing.T, size, producers int) *world {
 	w := idleWorld(t, size, producers)
 	w.network.Confirmations = 2
 	for _, n := range w.nodes {
-		n.disk.SetCapacity(tightRoom*16/15 + 100_000) // with the margin and the small files
+		n.disk.SetCapacity(tightDisk)
 		n.start()
 	}
 	w.ready(w.nodes...)

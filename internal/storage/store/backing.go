@@ -2,7 +2,6 @@ package store
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
@@ -168,20 +167,37 @@ func (s *Store) NoteCutOff(cutOff bool, now env.Time) {
 	}
 }
 
-// SavedCutOff returns the highest number of a removed key that was saved before its removal, and before the node's last partition ended, or zero.
-func (s *Store) SavedCutOff(producer ident.Key) uint64 {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+// SavedWhileListed returns the number through which a removed key's blocks were saved before the node learned of the
+// removal, and through which of those before its last partition ended.
+func (s *Store) SavedWhileListed(producer ident.Key) (all, cutOff uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	h := s.index.of(producer)
-	if h.removal.Ceiling == 0 || s.space.cutOffUntil == 0 {
-		return 0
+	if h.removal.Ceiling == 0 || len(h.entries) == 0 {
+		return 0, 0
 	}
-	by := min(s.space.cutOffUntil, s.index.noticed(h))
-	// The blocks that a node helps to confirm come in order.
-	if later := sort.Search(len(h.entries), func(i int) bool { return h.entries[i].Saved > by }); later > 0 {
-		return h.entries[later-1].Header.Seq
+	noticed := s.index.noticed(h)
+	return h.whileListed.at(h, noticed), h.whileCutOff.at(h, min(noticed, s.space.cutOffUntil))
+}
+
+// watermark is the highest number of a history that was saved by a past time.
+type watermark struct {
+	clock time.Duration
+	seq   uint64
+}
+
+// at walks the history only if the time differs from the last one.
+func (w *watermark) at(h *history, clock time.Duration) uint64 {
+	if w.clock != clock {
+		*w = watermark{clock: clock}
+		for _, e := range slices.Backward(h.entries) {
+			if e.Saved <= clock {
+				w.seq = e.Header.Seq
+				break
+			}
+		}
 	}
-	return 0
+	return w.seq
 }
 
 func (s *Store) notesUnwritten() bool {

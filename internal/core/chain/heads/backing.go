@@ -1,12 +1,15 @@
 package heads
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -16,30 +19,25 @@ func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
 		return
 	}
 	var (
-		b        store.Backing
-		parts    []uint8
-		replicas []uint64
+		b     store.Backing
+		parts []uint8
 	)
-	set := tb.claimsBy.Of(l)
 	for _, cl := range tb.Claims(l) {
-		witness, alike := cl.backs(l), cl.Part != 0 && tb.node.Store.Matches(cl.RoomKiB)
-		if witness {
-			b.End, set.confirmable = max(b.End, cl.Last()), max(set.confirmable, min(cl.Confirmable, cl.Last()))
+		if cl.backs(l) {
+			b.End = max(b.End, cl.Last())
+			tb.countReplica(l, cl)
 		}
-		if witness && alike && !cl.FromSigner(l) { // a larger pool takes more unconfirmed blocks
-			if replicas = append(replicas, cl.Through); cl.Part > b.One.Part {
-				b.One = store.Holding{Through: cl.Last(), Part: cl.Part}
-			}
+		if cl.Part == 0 || !tb.node.Store.Matches(cl.RoomKiB) {
+			continue
 		}
-		if alike && respondents.Has(cl.Row) {
+		if cl.backs(l) && !cl.FromSigner(l) && cl.Part > b.One.Part {
+			b.One = store.Holding{Through: cl.Last(), Part: cl.Part}
+		}
+		if respondents.Has(cl.Row) {
 			parts = append(parts, cl.Part)
 		}
 	}
-	if spare := len(replicas) - max(1, tb.node.Network.Confirmations); l.Former && spare >= 0 {
-		slices.Sort(replicas)
-		set.confirmable = max(set.confirmable, replicas[spare])
-	}
-	if b.Confirmable = tb.confirmable(l); l.Retired != nil {
+	if b.Confirmable = tb.claimsBy.Of(l).confirmable; l.Retired != nil {
 		b.End, b.Confirmable = l.Retired.Seq, l.Retired.Seq
 	}
 	if local.OverHalf(len(parts), respondents.Count) {
@@ -66,7 +64,8 @@ func (tb *Table) measure(l *logs.Log) {
 	}
 	var holders []*peer.Peer
 	for _, cl := range tb.Claims(l) {
-		if cl.backs(l) && cl.Row.State < Silent && cl.Base <= page[0].First && page[0].First <= cl.Last() {
+		offers := tb.First(cl) <= page[0].First && page[0].First <= cl.Last() && !tb.bases.PutsOff(l, cl) // what is listed is also fetched
+		if offers && cl.backs(l) && cl.Row.State < Silent {
 			holders = append(holders, cl.Row.Peer)
 		}
 	}
@@ -75,13 +74,40 @@ func (tb *Table) measure(l *logs.Log) {
 	}
 }
 
-// confirmable returns the number through which a former key's blocks may have been confirmed: enough replicas have held
-// them, or a node did while it was cut off. The other replicas of such a node may have died before anybody could count them.
-func (tb *Table) confirmable(l *logs.Log) uint64 {
-	if !l.Former {
-		return 0
+// replica is a peer that saved a former key's blocks through a number before it removed the key.
+type replica struct {
+	key     ident.Key
+	through uint64
+	signs   bool
+}
+
+// countReplica works out through which number a former key's blocks may have been confirmed. Replicas answer at
+// different times, so the furthest are remembered. Of those that sign with the key, one has published the blocks.
+func (tb *Table) countReplica(l *logs.Log, cl *Claim) {
+	set, needed := tb.claimsBy.Of(l), max(1, tb.node.Network.Confirmations)
+	set.confirmable = max(set.confirmable, min(cl.Confirmable, cl.Last()))
+	heard := replica{cl.Row.Peer.Key, min(cl.WhileListed, cl.Last()), cl.FromSigner(l)}
+	if heard.through <= set.confirmable {
+		return
 	}
-	return max(tb.claimsBy.Of(l).confirmable, min(l.Through, tb.node.Store.SavedCutOff(l.Key)))
+	all := append(slices.DeleteFunc(set.replicas, func(r replica) bool { return r.key == heard.key }), heard)
+	slices.SortStableFunc(all, func(a, b replica) int { return cmp.Compare(b.through, a.through) })
+	set.replicas = all[:min(len(all), needed+1)]
+	needed += local.One(slices.ContainsFunc(all[:min(len(all), needed)], func(r replica) bool { return r.signs }))
+	if len(all) >= needed {
+		set.confirmable = max(set.confirmable, all[needed-1].through)
+	}
+}
+
+// head is the log's, with what the node knows of a former key's confirmations. Any block that it saved
+// while it was cut off may have one: the other replicas can have died before anybody counted them.
+func (tb *Table) head(l *logs.Log, salt uint32) wire.Head {
+	h := tb.logs.Head(l, salt)
+	if l.Former {
+		listed, cutOff := tb.node.Store.SavedWhileListed(l.Key)
+		h.WhileListed, h.Confirmable = listed, max(cutOff, tb.claimsBy.Of(l).confirmable)
+	}
+	return h
 }
 
 // shortOfPanel returns how many more rows must match to make a panel. A few accomplices can be most of a routine poll.

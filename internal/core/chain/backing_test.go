@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -204,5 +206,26 @@ func TestLateBlocksSpreadThoughAReplicaIsAStandbyOrHasMoreRoom(t *testing.T) {
 		if w.run(20 * time.Second); !w.nodes[6].holds(confirmed...) {
 			t.Errorf("the replica is a standby: %v; a node holds %v", standby, w.nodes[6].Store.Ranges(w.nodes[0].key))
 		}
+	}
+}
+
+// They look like a thief's, which must stay in the pool: see journal/changes-of-producers.md.
+func TestLateBlocksThatLargerPoolsHaveConfirmedReachASmallNode(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the small node holds")
+	w := tightWorld(t, 5, 1)
+	for _, n := range w.nodes[:4] {
+		n.disk.SetCapacity(8 * tightDisk)
+	}
+	w.setNetwork(w.nodes[2:], replacing(w.nodes[2]))
+	w.run(time.Minute)
+	var last *chain.Progress
+	for range 30 {
+		last = w.nodes[0].answer(w.body(tightBlock), 0)
+	}
+	w.until(time.Minute, "the blocks are confirmed", func() bool { return last.Confirmed })
+	w.setNetwork(w.nodes[:2], func(*network.Network) {})
+	if w.run(20 * time.Second); w.nodes[4].Store.Count(w.nodes[0].key) < 30 {
+		t.Errorf("the small node holds %v", w.nodes[4].Store.Ranges(w.nodes[0].key))
 	}
 }

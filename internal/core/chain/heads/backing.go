@@ -25,9 +25,11 @@ func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
 	for _, cl := range tb.Claims(l) {
 		if cl.backs(l) {
 			b.End = max(b.End, cl.Last())
+		}
+		if cl.backs(l) && l.Former {
 			tb.countReplica(l, cl)
 		}
-		if cl.Part == 0 || !tb.node.Store.Matches(cl.RoomKiB) {
+		if !tb.alike(cl) {
 			continue
 		}
 		if cl.backs(l) && !cl.FromSigner(l) && cl.Part > b.One.Part {
@@ -56,6 +58,9 @@ func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
 // backs reports whether a claim's word counts for room. A peer that has yet to remove the key lets it go on, so what it holds is no finished history.
 func (cl *Claim) backs(l *logs.Log) bool { return cl.Witnesses(l) && (cl.Closed || !l.Closed()) }
 
+// alike reports whether a peer tells a key's part, and has no more room than this node.
+func (tb *Table) alike(cl *Claim) bool { return cl.Part != 0 && tb.node.Store.Matches(cl.RoomKiB) }
+
 // measure asks a holder for the next headers whose sizes the limiter needs.
 func (tb *Table) measure(l *logs.Log) {
 	page := tb.limiter.NextPage(l)
@@ -74,7 +79,8 @@ func (tb *Table) measure(l *logs.Log) {
 	}
 }
 
-// replica is a peer that saved a former key's blocks through a number before it removed the key.
+// replica is a peer that saved a former key's blocks through a number. If it has more room, only those count that it saved
+// before it removed the key, since its larger pool takes more unconfirmed ones.
 type replica struct {
 	key     ident.Key
 	through uint64
@@ -87,6 +93,9 @@ func (tb *Table) countReplica(l *logs.Log, cl *Claim) {
 	set, needed := tb.claimsBy.Of(l), max(1, tb.node.Network.Confirmations)
 	set.confirmable = max(set.confirmable, min(cl.Confirmable, cl.Last()))
 	heard := replica{cl.Row.Peer.Key, min(cl.WhileListed, cl.Last()), cl.FromSigner(l)}
+	if tb.alike(cl) {
+		heard.through = max(heard.through, cl.Through)
+	}
 	if heard.through <= set.confirmable {
 		return
 	}

@@ -17,8 +17,8 @@ A node's lists bound what a key can add. They do not bound catching up on what t
 | on the word of | a key gets this much room | a removed key's history grows |
 | --- | --- | --- |
 | Nobody | Its share under today's lists. | Not at all. |
-| One witness | The part that it takes there, if that has no more room, or else all its earlier blocks if they fit. Both end at what it could have taken here under a recent list. | By blocks from before the deadline, at its rate. |
-| Most peers | The part that it takes there, if they have no more room. | At any time. After the deadline they must have removed the key too, and include a third of its jury: eight peers that the node knew at the removal. |
+| One witness | The part that it takes there, if that has no more room, or else all its earlier blocks if they fit. For a listed key, a late block or a key that was seen to outgrow its share, both end at what it could have taken here under a recent list. | By blocks from before the deadline, at its rate. Afterwards the witness must be a juror, and jurors get one more hour. |
+| Most peers | The part that it takes there, if they have no more room. | At any time. After the deadline they must have removed the key too, and except at a start include a third of its jury: eight peers that the node knew at the removal. |
 
 So what was confirmed reaches every node with the same room that knows the key, in any order of blocks and lists. That needs a holder within reach in the 90 minutes after the change, and all blocks together to fit in seven eighths of the room.
 
@@ -41,33 +41,63 @@ Gone are the part that each save earned and its sync, the number `made` and the 
 | Peers from before the removal must agree. | Chosen. It needs no poll and no further state than their names. |
 | Peers tell a joiner of keys that it never listed. | Not built: see below. |
 
+## The guards that stranded honest blocks
+
+Each guard against a hostile key asked a node to recall something that an honest fault can hide. I looked for one rule to end those losses together, and found two: one for the room and one for the end.
+
+**A finished history that fits is taken whole, unless the node has evidence against it.** Before, it needed evidence for it.
+
+| loss | options | result |
+| --- | --- | --- |
+| [A missed list](bugs/missed-list-strands-a-returner.md) | No bound on any closed key that fits. | Not built. A greedy key would gain room by being retired, which is [an old bug](bugs/retired-key-fills-disk.md) with a smaller backlog. |
+| | No bound on blocks from before this run. | Not built. A paused node misses lists too. |
+| | The bound stays only for a key whose new block the node has refused. | Chosen. |
+| [Wrong sizes](bugs/history-sized-by-guess.md) | The mean of held blocks, and then the peers' parts. | Both were built earlier. Testers broke them five times. |
+| | Add up the signed headers. | Chosen. It is exact with any release and room. |
+| [Late blocks with few holders](bugs/late-blocks-need-their-replicas.md) | Any one holder. | The rule of an earlier version, under which [a sentry filled every disk](bugs/removed-keys-sentry-fills-every-disk.md). |
+| | The signer says what is confirmed. | Not built. It may be among the dead. |
+| | Holders say what they saved while they listed the key, and while they were cut off. | Chosen. |
+
+**A closed history grows on the word of those whom the node knew before.**
+
+| loss | options | result |
+| --- | --- | --- |
+| [Holders that return after the hour](bugs/holders-return-after-the-hour.md) | No deadline. | Not built. Any thief could publish on any day. |
+| | A juror's word opens a second hour for all. | Not built. Every node that was stopped across a removal would open one. |
+| | Only a peer that has been away since counts. | Not built. Nodes that take its blocks could not pass them on. |
+| | Jurors get one hearing, for blocks from before the deadline. | Chosen. |
+| [Jurors that all missed a list](bugs/jurors-wait-for-each-other.md) | Draw the jury again at each start. | Not built. It fails if the network grew during the stop, and a thief only has to connect earlier. |
+| | No jury at a start. | Chosen. |
+
+Both choices open a hole, and any fix must. A stopped holder and an old accomplice that lies about ages send the same messages. So do new nodes that saw the key return, and a thief's. Losing nothing confirmed comes first, and retiring the key closes both holes.
+
 ## What is still open
 
-I first wrote five proofs that no fix exists. A tester (a model) broke four. Only the one on holders that return stands.
+A tester (a model) broke four of the first five proofs, and suggested fixes. These proofs answer those.
 
-**A joiner and a deleted key.** In one world the key was listed, and deleted before the node joined. In the other it was never listed, and its owner runs the node's peers, with a file that once had it.
-The joiner's own file is the same in both. To take the blocks would let anybody with enough nodes publish to the application with no listed key. Today such peers can only withhold blocks.
-So peers' word cannot fix it. Left to try: a listed key signs the former list, or a node refuses a file that drops a key with retained blocks. Expected failure: `TestAJoinerThatNeverListedADeletedKeyTakesItsBlocks`.
+**A joiner and a deleted key.** The joiner's file does not name the key, and it is promised that no hostile peer can make it deliver a block that no listed key signed. A listed key could sign the former list, but a listed key may be hostile, and would then bring in any key.
+So only the operator can tell it. Running nodes could refuse a file that drops a key with retained blocks. The joiner would still read that file and lack the blocks, and a stolen key would stay listed everywhere else.
+Expected failure: `TestAJoinerThatNeverListedADeletedKeyTakesItsBlocks`.
 
-**Holders that return after the 90 minutes.** Either a minority confirmed the block and was stopped, or a thief signed it today and his nodes say that they were stopped. Any longer time has the same case at its end,
-and no limit lets the key publish for ever.
-The status names the block, and retiring the key there spreads it. Expected failure: `TestABlockWhoseHoldersAreStoppedForLongAfterItsKeysRemovalSpreads`.
+**An expired block from one holder.** `Parent` does prove a block to which an unbroken chain of headers leads down. But none leads to an archive's side branch, or to what lies below a hole or a rejected block, and a thief can pose as such an archive.
+So the check stops him only if it also refuses the only copy of a confirmed block. `TestAnArchiveWithAHoleServesARemovedKeysExpiredBlock` is that honest case. Expected failure: `TestAStreamGetsNoForgedVersionOfARemovedKeysExpiredBlock`.
 
-**An expired block from one holder.** It is an archive's or a thief's. To refuse the only holder would lose an archive's blocks.
-I took it that a header names only the body before it, but `Parent` covers the whole lineage. Left to try: check the headers downward from the kept one. Older headers and side branches would remain.
-Expected failure: `TestAStreamGetsNoForgedVersionOfARemovedKeysExpiredBlock`.
+**The fourth key.** A hard part of 1/n was built. Each of four keys then saves its 15 blocks of 60, but one busy key among twenty stops at 3, where it has 20. That fails in plain use, so it was not kept. No rule can do both: the room that one key takes beyond its part is another's, and no block is dropped.
 
-One case is open without a proof. A node that was stopped across the removal [counts from its stop](bugs/deleted-key-publishes-hours-later.md). So if most nodes were stopped for over an hour,
-none of them takes a block that only a minority has. Peers could say that they were stopped too. That has not been built.
+**The eighth for late blocks.** Reserving it was built. The only producer then saves 53 blocks of 60 at all times, where today it saves 53 only after late blocks have filled the pool. `TestLateBlocksTakeNothingFromTheOnlyProducer` still fails.
 
-[The fourth key](disk-shares.md#options) and [the eighth for late blocks](disk-shares.md#demands-that-cannot-both-be-met) have fixes, a hard part and a reserved eighth. Both were rejected for the disk that they cost.
+**Late blocks that larger pools have confirmed.** Nodes give receipts for what they take into their pools. So with one slow replica, a removed key can have more confirmed than a smaller node's pool holds. That is also just what a thief with one accomplice does, whom the pool is there to bound.
+Left to try: no receipt for a late block. Expected failure: `TestLateBlocksThatLargerPoolsHaveConfirmedReachASmallNode`.
 
 ## Costs
 
-- An answer to a digest grows by about five bytes for each key that takes a 240th of the room, and then by one for each other key. Earlier releases skip those.
+- An answer to a digest grows by about five bytes for each key that takes a 240th of the room, and then by one for each other key. If it has a former key, each head takes two to six more. Earlier releases skip those.
+- Catching up on a closed key lists and checks its headers twice.
 - A removed key's history that fits is taken whole, which can leave the producers an eighth of a small node's room until it expires.
-- An accomplice that lies about ages, or says that it has removed the key, looks like an honest minority. It can fill the key's share or earlier part, where it had an eighth. Retiring the key ends that.
+- An accomplice that lies about ages, or about a partition, looks like an honest minority. All removed keys together can then take the room that is free, but for an eighth. Retiring the key ends that.
 - Most of a node's peers together can give one key all of its room.
-- A thief with most of a node's peers still extends a removed key if he had a third of them at the removal, or once the jury has left. That cannot be told from a list that the node has missed.
+- A juror that lies about ages can extend a removed key for one more hour, at a time of its choice.
+- A thief with most of a node's peers extends a removed key when that node starts, if he had a third of them at the removal, or once the jury has left.
+- Holders that return after the hour are not heard if they are in no running node's jury, or if the hearing is over. Nodes behind NAT are in none.
 - A key of which the store has no record, as one that never published, has the peers of the last start as its jury.
-- If over two thirds of a node's jury missed the same list, it waits until they have caught up.
+- If a running node and over two thirds of its jury missed the same list, one of them must restart.

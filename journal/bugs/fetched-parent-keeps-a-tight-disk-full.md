@@ -8,6 +8,6 @@ A fetched block kept all above it, since its stream usually reads on from there.
 
 **Fix.** In a nearly full store, a block that was asked for by itself stays by itself.
 
-**Test.** `TestASiblingsFetchedParentKeepsNoExpiredBlocksInAFullStore`. The fix was not run on real processes.
+**Test.** `TestASiblingsFetchedParentKeepsNoExpiredBlocksInAFullStore`. On real processes, a node with 8 MiB whose consumer read 17 expired forks stayed ready. It did so on `f7e2ce67` too, so that run does not show the fix.
 
 **Cost.** None.

@@ -1,7 +1,13 @@
-# Nodes that are each other's jury never take a returned key's blocks
+# Nodes that were each other's jury never took a returned key's blocks
 
-**Found by** the tester of an earlier fix, a model, on real processes. **Open:** no fix has been tried.
+**Found by** an independent tester (a model), on real processes.
 
 A key was removed in a network of three, which grew to eight. 100 minutes later two of the three were stopped while the key returned, had blocks confirmed, and left again. Both then refused those blocks.
 
-A juror that lacks the blocks counts as a no, and [the jury](../changes-of-producers.md) is never drawn again. Those nodes see the same when a thief starts six nodes while they restart. Left to try: let the application's `former` reopen the key, as it knows of the return.
+A juror that lacked the blocks counted as a no, though it had missed the same list.
+
+**Fix.** A starting node follows most of its peers without asking the jury. [The options](../changes-of-producers.md#the-guards-that-stranded-honest-blocks).
+
+**Test.** `TestNodesThatAreEachOthersJuryGetTheBlocksOfAReturnThatBothMissed`.
+
+**Cost.** Those nodes see the same when a thief has most of their peers as they start, so he can then extend the key. Retiring it prevents that. `TestNewcomersCannotExtendARemovedKeyOnANodeThatStartsAmongThem` is expected to fail.

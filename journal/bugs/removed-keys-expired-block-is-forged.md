@@ -1,6 +1,6 @@
 # A stream takes a removed key's expired block from any holder
 
-**Found by** a developer (a model), by reading, and then shown in the simulator. **Open:** [a fix is left to try](../changes-of-producers.md#what-is-still-open).
+**Found by** a developer (a model), by reading, and then shown in the simulator. **Open:** [a fix would lose an archive's blocks](../changes-of-producers.md#what-is-still-open).
 
 A stream asks for a number that has expired on its node. Whoever has the removed key signs a new block with that number, and one peer offers it. The stream delivers it.
 

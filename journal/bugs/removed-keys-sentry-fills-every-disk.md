@@ -20,4 +20,4 @@ That now takes as many holders as a confirmation does.
 
 ## Cost
 
-Beyond the pool for late blocks, a removed key's confirmed ones wait until that many of their holders are among a node's peers.
+Beyond the pool for late blocks, a removed key's confirmed ones waited until that many of their holders were among a node's peers. That was [mended later](late-blocks-need-their-replicas.md).

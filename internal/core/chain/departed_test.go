@@ -222,6 +222,27 @@ func TestABlockWhoseHoldersAreStoppedForLongAfterItsKeysRemovalSpreads(t *testin
 	}
 }
 
+// To hear it would leave a removed key no deadline: see journal/changes-of-producers.md.
+func TestABlockWhoseHolderReturnsAfterTheHearingSpreads(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "lacks the confirmed block")
+	w := newWorld(t, 11, 1)
+	w.isolate(0, 1, 2, 3, 4)
+	first := w.nodes[0].publish(100)
+	w.run(5 * time.Second)
+	w.nodes[4].kill()
+	last := w.nodes[0].publish(100)
+	w.setNetwork(append(w.nodes[:4:4], w.nodes[5:]...), removing)
+	w.stopWhile(w.nodes[:4], func() {
+		w.stopWhile(w.nodes[4:5], func() { w.run(2 * window) })
+		w.until(time.Minute, "the first holder is heard", func() bool { return w.nodes[10].holds(first) })
+		w.run(window + time.Minute)
+	})
+	if w.run(time.Minute); !w.nodes[10].holds(last) {
+		t.Error("the large side lacks the confirmed block")
+	}
+}
+
 // stopWhile has some nodes down while something happens, and ends any partition.
 func (w *world) stopWhile(nodes []*node, happens func()) {
 	for _, n := range nodes {

@@ -20,7 +20,7 @@ Peers' heads already tell their room and the key's part of it, which gives the h
 
 ## Other options, and wrong guesses
 
-The estimate can still be wrong both ways among peers of earlier releases, or whose histories begin earlier. Left to try: list all the lacking headers first, and add up their sizes.
+The estimate could still be wrong both ways among peers of earlier releases, or whose histories begin earlier. It was [replaced by the headers' sizes](history-sized-by-guess.md).
 
 ## Cost
 

@@ -12,4 +12,4 @@ Witnesses counted for the window, but blocks are kept for the window and the gra
 
 **Cost.** An accomplice that lies has 90 minutes to hand over an hour's blocks.
 
-**Open:** holders that are stopped keep a block for longer, and [no rule can take it then](../changes-of-producers.md#what-is-still-open). `TestABlockWhoseHoldersAreStoppedForLongAfterItsKeysRemovalSpreads` is expected to fail.
+Holders that are stopped keep a block for longer. That was [mended later](holders-return-after-the-hour.md).

@@ -354,7 +354,7 @@ func TestJurorsGetOneHearingThoughTheNodeRestarts(t *testing.T) {
 func TestNodesThatAreEachOthersJuryGetTheBlocksOfAReturnThatBothMissed(t *testing.T) {
 	t.Parallel()
 	w := idleWorld(t, 8, 1)
-	listed, away, rest := *w.network, w.nodes[1:3], append(w.nodes[:1:1], w.nodes[3:]...)
+	listed, away, rest := *w.network, w.nodes[1:3], slices.Concat(w.nodes[:1], w.nodes[3:])
 	for _, n := range w.nodes[:3] {
 		n.start()
 	}

@@ -118,8 +118,8 @@ func (s *Store) NoteOutgrown(producer ident.Key, now env.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.space.outgrew(producer) {
-		others := slices.DeleteFunc(slices.Clone(s.space.tenures), func(t tenure) bool { return t.Producer == producer && t.Among == 0 })
-		s.space.tenures = append(others, tenure{Producer: producer, Ended: max(1, s.epoch+now)})
+		s.space.tenures = slices.DeleteFunc(slices.Clone(s.space.tenures), func(t tenure) bool { return t.Producer == producer && t.Among == 0 })
+		s.space.tenures = append(s.space.tenures, tenure{Producer: producer, Ended: max(1, s.epoch+now)})
 	}
 }
 

@@ -442,3 +442,33 @@ func TestExpiredBlocksThatAStartFindsGiveTheirKeyNoHour(t *testing.T) {
 		t.Error("the node took a block that was signed after the hour")
 	}
 }
+
+func TestNoGapGoesBeyondARetiredEnd(t *testing.T) {
+	t.Parallel()
+	for _, beyond := range []int{1, 2} {
+		w := newWorld(t, 5, 1)
+		w.setNetwork(w.nodes, retiringAt(w.history(1, 4+beyond, 100)[3]))
+		n := w.nodes[4]
+		n.restart(memfs.New())
+		w.ready(n)
+		w.run(window + grace + time.Minute)
+		n.restart(nil)
+		w.ready(n)
+		if w.run(time.Minute); n.Store.Base(w.nodes[0].key) != 5 {
+			t.Errorf("a node that had the whole history has moved its base to %d", n.Store.Base(w.nodes[0].key))
+		}
+		for _, n := range slices.Backward(w.nodes) { // in the end no node is left that had the blocks
+			n.restart(memfs.New())
+			w.ready(n)
+			f := stream.Follow(n.Store, nil)
+			var got []stream.Event
+			w.until(time.Minute, "a joiner's stream has a gap", func() bool {
+				got = events(f)
+				return len(got) > 0
+			})
+			if got[0].Last != 4 {
+				t.Errorf("a joiner's gap goes to %d", got[0].Last)
+			}
+		}
+	}
+}

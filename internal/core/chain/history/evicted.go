@@ -48,6 +48,9 @@ func (es *Endings) weighReports(l *logs.Log) (done bool) {
 	if len(tops) >= most && es.readiness.Informed() {
 		slices.Sort(tops)
 		top := tops[len(tops)-most]
+		if l.Retired != nil {
+			top = min(top, l.Retired.Seq)
+		}
 		es.node.Store.Leases.SetEvictedElsewhere(l.Key, top)
 		reports := func(p *peer.Peer) bool { return closed.evictionReports[es.heads.Find(p)] >= top }
 		if l.Former && top > closed.end && es.juryAllows(l, reports) { // a peer that has kept those blocks may serve them

@@ -82,6 +82,22 @@ func TestABacklogIsSparedOnlyByListedSizesAndBesideAnActiveProducer(t *testing.T
 	}
 }
 
+func TestAStartWaitsForALargeBacklogThatMayBeConfirmed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 9, 10)
+	holder, n := w.nodes[5], w.nodes[6]
+	w.spread(w.nodes[0].publish(100))
+	for _, down := range w.nodes[6:] { // the last two may be replicas
+		down.kill()
+	}
+	headers := w.hoard(holder, n, 9, 20, 200_000)
+	holder.up = 100_000
+	holder.claimMore(headers[0].Producer, 2000, w.largestBlocks(9, 21))
+	if took := n.timeToReady(nil); !n.holds(headers...) {
+		t.Errorf("it was ready after %v without the blocks", took)
+	}
+}
+
 // backlogOfSmallBlocks restarts a node that lacks 1,500 blocks, which two peers have.
 func backlogOfSmallBlocks(t *testing.T) (w *world, n *node, headers []*block.Header) {
 	w = newWorld(t, 3, 1)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -71,5 +72,21 @@ func TestAStartWaitsForASlowBacklogThatMayBeConfirmed(t *testing.T) {
 	holder.up = 100_000
 	if took := n.timeToReady(nil); !n.holds(headers...) {
 		t.Errorf("it was ready after %v without the blocks", took)
+	}
+}
+
+// The node gets the same datagrams as in the test above. Here the two silent nodes are the key's accomplices, and have saved nothing.
+func TestAKeyWithSilentAccomplicesDoesNotProlongAStart(t *testing.T) {
+	knownbug.Expect(t, "the start took")
+	w := newWorld(t, 9, 10)
+	holder, n := w.nodes[5], w.nodes[6]
+	w.spread(w.nodes[0].publish(100))
+	for _, down := range w.nodes[6:] {
+		down.kill()
+	}
+	w.hoard(holder, n, 9, 60, 200_000)
+	holder.up = 100_000
+	if took := n.timeToReady(nil); took > 65*time.Second {
+		t.Errorf("the start took %v", took)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
 func TestANewNetworkWhoseNameHasADeadIPv4AddressGetsReady(t *testing.T) {
@@ -66,5 +67,36 @@ func TestARestoredFirstNodeThatNobodyCallsIsNotReady(t *testing.T) {
 	w.isolate(first.index)
 	if first.restart(backup); w.clock.RunUntil(time.Minute, first.Ready) {
 		t.Error("it is ready without its block")
+	}
+}
+
+// cutAsAStartEnds restarts a node that most nodes cannot reach. Those then lose touch with its three peers too, a second before
+// its wait ends. It returns the blocks that were confirmed before the start, and after that cut.
+func cutAsAStartEnds(t *testing.T) (n *node, before, after *block.Header) {
+	w, primary, n := tenWithStandby(t)
+	n.kill()
+	before = primary.publish(100)
+	w.parted = func(a, b int) bool { return max(a, b) == n.index && min(a, b) < 6 }
+	n.restart(nil)
+	w.run(4 * time.Second)
+	w.isolate(6, 7, 8, 9)
+	if after = primary.publish(100); n.Ready() {
+		t.Fatal("the start ended before the block was confirmed")
+	}
+	w.run(20 * time.Second)
+	return n, before, after
+}
+
+func TestAPartitionThatBeginsAsAStartEndsHidesNoEarlierBlock(t *testing.T) {
+	t.Parallel()
+	if n, before, _ := cutAsAStartEnds(t); !n.holds(before) {
+		t.Error("it lacks the block")
+	}
+}
+
+func TestAPartitionThatBeginsAsAStartEndsKeepsTheNodeUnready(t *testing.T) {
+	knownbug.Expect(t, "ready without")
+	if n, _, after := cutAsAStartEnds(t); n.Ready() && !n.holds(after) {
+		t.Error("it is ready without the block")
 	}
 }

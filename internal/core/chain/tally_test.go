@@ -262,7 +262,6 @@ func besideFullDisks(t *testing.T) *world {
 
 func TestContactsThatCannotSaveABlockRelayReceiptsToAProducerBehindNAT(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "not within 10s: the block is confirmed")
 	w := besideFullDisks(t)
 	p := w.nodes[0].answer(w.body(100), 0)
 	w.wantCopiesWhenConfirmed(p, p.Header)
@@ -293,5 +292,41 @@ func TestOneOfEnoughContactsCannotInventTheThirdReceipt(t *testing.T) {
 	p := w.nodes[0].answer(w.body(100), 0)
 	if w.run(time.Minute); p.Confirmed {
 		t.Error("the block is confirmed with two copies")
+	}
+}
+
+// The liar gives its own receipt to the relays alone, and names an invented replica to the producer.
+func TestAContactThatIsNamedByARelayCannotStandForAnotherReplicaToo(t *testing.T) {
+	t.Parallel()
+	w := besideFullDisks(t)
+	producer, liar := w.nodes[0], w.nodes[2]
+	w.nodes[4].alter, w.nodes[5].alter = fetchNothing, fetchNothing
+	liar.alter = func(m wire.Message) wire.Message {
+		if own, ok := m.(*wire.Receipt); ok && own.Replica == liar.key {
+			w.clock.After(oneWay, func() {
+				w.nodes[3].receive(liar, own)
+				producer.receive(liar, &wire.Receipt{Block: own.Block, Replica: ident.Key{1}, Sample: own.Sample, Base: own.Base})
+			})
+			return nil
+		}
+		return m
+	}
+	p := producer.answer(w.body(100), 0)
+	if w.run(time.Minute); p.Confirmed || !liar.holds(p.Header) {
+		t.Errorf("with two copies the block is confirmed: %v", p.Confirmed)
+	}
+}
+
+func TestAReplicaBehindRelaysThatGetsANewKeyCountsOnce(t *testing.T) {
+	t.Parallel()
+	for after := 4 * time.Second; after < 6*time.Second; after += 200 * time.Millisecond {
+		w := besideFullDisks(t)
+		w.nodes[5].alter = fetchNothing
+		p := w.nodes[0].answer(w.body(100), 0)
+		w.run(after)
+		w.nodes[4].restartWithNewKey()
+		if w.run(20 * time.Second); p.Confirmed || !w.nodes[4].holds(p.Header) {
+			t.Errorf("with a new key after %v the block is confirmed: %v", after, p.Confirmed)
+		}
 	}
 }

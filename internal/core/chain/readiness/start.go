@@ -20,7 +20,8 @@ const (
 	// A block whose header comes within lateHeaders after that wait is waited for, whatever age it is given.
 	// Longer makes each start take longer on a chain whose blocks overlap.
 	lateHeaders = 2 * time.Second
-	// Of one of several active producers, a backlog whose headers add up to more than spareBacklog bytes is not waited for.
+	// Of one of several active producers, a backlog whose headers add up to more than spareBacklog bytes is not waited for,
+	// if it cannot have been confirmed.
 	spareBacklog = 256 << 20
 	// After a pause of under briefPause, a node may go on among outnumbered peers, as it would have without the pause.
 	briefPause = 15 * time.Second
@@ -377,11 +378,11 @@ func (tr *Tracker) toSpare() (spared sparing) {
 }
 
 // longBacklog reports whether what the node has missed of a producer is too large to wait for, or comes too slowly. Nothing
-// tells a hostile holder's trickle from a slow link, so slowness counts only against blocks that nobody was promised.
+// tells a hostile key's backlog from an honest one's, so that counts only against blocks that nobody was promised.
 func (tr *Tracker) longBacklog(l *logs.Log) bool {
 	s := tr.start
 	slow := s.quorumAt <= tr.node.Now()-spareAfter && tr.wants.Owes(l, 0, s.named[l])
-	return tr.missedBytes(l) > spareBacklog || slow && !tr.mayBeConfirmed(l)
+	return (slow || tr.missedBytes(l) > spareBacklog) && !tr.mayBeConfirmed(l)
 }
 
 // mayBeConfirmed reports whether enough nodes for a confirmation may have had the blocks of a producer that this one lacks.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -44,10 +45,13 @@ func TestANodeIsBehindThoughItsTableMissesANarrowMajority(t *testing.T) {
 	n.strangers = 4
 	w.parted = func(a, b int) bool { return min(a, b) == n.index && max(a, b) >= len(w.nodes)-n.strangers }
 	for _, lacking := range w.nodes[:7] {
-		lacking.alter = fetchNothing
+		lacking.Validate = always(judge.NotYet)
 	}
 	h := w.nodes[7].branch(nil, 1)[0]
-	if w.run(12 * time.Second); n.Ready() && !n.holds(h) {
+	if w.run(12 * time.Second); w.nodes[2].Ready() {
+		t.Fatal("a node that knows all the holders is ready too")
+	}
+	if n.Ready() && !n.holds(h) {
 		t.Error("it is ready without a block that most nodes hold")
 	}
 }

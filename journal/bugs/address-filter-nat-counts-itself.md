@@ -48,3 +48,10 @@ A reviewer (a model) found no way. A dial-back from a peer's second address, or 
 Counting only a node that has `advertise` is safe, and leaves cloud machines without it unready after an outage. The test compares the two runs for one minute only.
 
 `TestAHomeWhoseNATFiltersByAddressDoesNotCountItself` shows what is left, and is expected to fail.
+
+## A gap in the argument
+
+The fixer of starts (a model) found that a second socket can tell those two runs apart. It sends to a peer, which answers from another port. The home's NAT lets that in, and a firewall that opens one port does not.
+
+So take a third run, in which the same home has its node's port forwarded by hand. That node is reachable, and must count itself. Its other sockets behave as in run 1, and its own port differs only for strangers, of which there are none.
+Runs 1 and 3 cannot be told apart, so the conclusion stands. The probe was not built, since it would leave such homes unready after an outage.

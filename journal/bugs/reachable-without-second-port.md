@@ -28,3 +28,8 @@ To tell them apart it would have to send nothing to one peer for 45 s, and then 
 ## Cost
 
 One flag, and in such a network the proof comes some seconds later. A node that alone has such a firewall needs `advertise`, since it sees what the home of 32503a saw: `TestTheOnlyNodeWhoseFirewallKeepsNewPortsOutHasProof` is expected to fail.
+
+## A fix for the lone firewall that failed
+
+We built the rule that a claim of Reachable is proof once the node has run for 45 s. That passed the test above, and failed `TestAStrangersCallIsNoProofWhileAnEarlierRunsMappingsMayLast`.
+The home's peers keep its old mappings open, so its claim stands too. It would then be ready one answer early, which is worse than waiting for one more.

@@ -4,6 +4,15 @@
 
 Eight of 15 nodes hold a block, but only four of the ten in one node's table. That node goes by its table, and stays ready.
 
-It gets the same answers if the nodes outside its table lack the block, and then it must stay ready, or a minority could stop it. No fix was built.
+It gets the same answers if the nodes outside its table lack the block, and then it must stay ready, or a minority could stop it.
+
+## A fix that failed
+
+We built a rule by which over a third of the peers make a node unready. That passed the test below, and failed `TestANodeStaysBehindForAWhileWhenTheMajorityNarrowsToAThird`: a minority then keeps a node unready.
+It would also only move the fault, to a table that has three of the eight. Asking more nodes cannot help here, since this one cannot reach them.
+
+## Test
+
+The test first failed for another cause. Its nodes dropped their own requests, and so took the holders for peers that serve nothing. They now defer the block, and a node that knows all the holders must be unready.
 
 `TestANodeIsBehindThoughItsTableMissesANarrowMajority` is expected to fail.

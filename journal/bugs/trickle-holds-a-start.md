@@ -29,3 +29,9 @@ It counts the peers that claim them or are not ready, and the remembered nodes t
 `TestAStartWaitsForASlowBacklogThatMayBeConfirmed` failed before, and the test above is unchanged.
 
 A hostile key can again prolong a start, up to 256 MiB, if its accomplices and the silent nodes together are enough for a confirmation. A confirmed backlog is still spared if its other replicas are nodes that this one never knew, or have lost it and become ready.
+
+## Why the rest is beyond a fix
+
+**Open.** In one run, two silent nodes and a slow holder have confirmed the blocks. In the other they are the key's accomplices, and the two have saved nothing. The starting node gets the same datagrams in both.
+The first must wait, so the second does. Both limits that ended the wait were built, by time and [by size](confirmed-backlog-spared.md), and each made a node ready too early.
+`TestAKeyWithSilentAccomplicesDoesNotProlongAStart` is expected to fail.

@@ -49,3 +49,42 @@ func TestABacklogOfLargeBlocksSharesTheSyncsOfASlowDisk(t *testing.T) {
 	n.restart(nil)
 	w.until(10*time.Second, "it has the blocks", func() bool { return n.holds(missed...) })
 }
+
+func TestExpiredBlocksOfABackupDoNotMakeAStartSpareTheirProducer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 3)
+	producer, n := w.nodes[0], w.nodes[4]
+	n.disk.SetCapacity(12 << 20)
+	publish := func(count int) (all []*block.Header) {
+		for range count {
+			all = append(all, producer.publish(100_000))
+		}
+		w.spread(all...)
+		return all
+	}
+	publish(25)
+	n.kill()
+	w.run(window + grace + time.Minute)
+	missed := append(publish(20), w.nodes[1].publish(100))
+	w.run(15 * time.Second)
+	if took := n.timeToReady(nil); !n.holds(missed...) || took > 5*time.Second {
+		t.Errorf("it was ready after %v, at number %d of 45", took, n.Store.Head(producer.key))
+	}
+}
+
+func TestAStartSparesAKeyThatIsStillOverItsShareAfterAPruning(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 3)
+	n := w.nodes[4]
+	n.disk.SetCapacity(12 << 20)
+	n.kill()
+	for range 60 {
+		w.nodes[0].publish(100_000)
+	}
+	w.nodes[1].publish(100)
+	for range 2 { // the second time its share is full from the beginning
+		if took := n.timeToReady(nil); took > 5*time.Second || !n.limits(w.nodes[0], chain.OverShare) {
+			t.Errorf("it was ready after %v: %+v", took, n.Status())
+		}
+	}
+}

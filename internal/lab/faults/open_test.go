@@ -26,8 +26,6 @@ var openSchedules = map[string]check.Kind{
 	"142000628f": check.Slow,
 	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.
 	"61000320f": check.Slow,
-	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
-	"77102800": check.Slow,
 	// A producer behind NAT is cut off with one reachable node. The other receipts would all come through that relay, and so do not count.
 	"59100688":  check.Slow,
 	"59101367":  check.Slow,

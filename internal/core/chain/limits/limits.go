@@ -46,4 +46,5 @@ type Readiness interface {
 // Upkeep is what this package needs of upkeep.Keeper, which prunes the store and writes its small state.
 type Upkeep interface {
 	PruneSoon()
+	StartAwaitsPruning() bool
 }

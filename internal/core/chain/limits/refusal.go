@@ -66,7 +66,7 @@ func (lm *Limiter) NoteLimited(l *logs.Log, h *block.Header, limit Limit) {
 	use.limit, use.limitedAt = limit, lm.node.Now()
 	use.pardoned = false
 	if limit == OverShare {
-		use.roomy = lm.node.Store.Roomy(h)
+		use.roomy = lm.node.Store.Roomy(h) && !lm.upkeep.StartAwaitsPruning()
 		lm.upkeep.PruneSoon()
 	}
 }

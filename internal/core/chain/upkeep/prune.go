@@ -57,6 +57,11 @@ func (kp *Keeper) PruneSoon() {
 	kp.pruned = min(kp.pruned, kp.node.Now()-pruneEvery+fullPruneEvery)
 }
 
+// StartAwaitsPruning reports whether the node is starting, and may still hold blocks that have expired in its absence.
+func (kp *Keeper) StartAwaitsPruning() bool {
+	return kp.readiness.Starting() && kp.prunedFor != kp.readiness.StartID()
+}
+
 // pruneDue reports whether it is time to prune. That also reads again what the disk has failed to read,
 // so after such a fault it comes sooner, at intervals that double. And it writes the store's clock, which
 // has to be on disk as soon as the deadline of a removed key has passed.

@@ -40,6 +40,8 @@ type Keeper struct {
 	failed  bool      // the last change did
 	faultAt *env.Time // when a read of the disk last failed, or nil
 	pruned  env.Time
+	// prunedFor is the last start for which a pruning has gone by the peers' answers.
+	prunedFor uint32
 }
 
 // New returns an idle Keeper.
@@ -81,9 +83,12 @@ func (kp *Keeper) Run() {
 		change = kp.wants.UnsavedPushes()
 	}
 	// A full disk must not keep the node from the pruning that would cure it.
-	prunes := kp.pruneDue()
+	prunes, start := kp.pruneDue(), kp.prunedFor
 	if prunes {
 		kp.pruned, change = now, kp.pruning()
+		if kp.readiness.Starting() && kp.readiness.Informed() {
+			start = kp.readiness.StartID()
+		}
 	}
 	if change == nil {
 		return
@@ -94,7 +99,7 @@ func (kp *Keeper) Run() {
 		Work: env.Write,
 		Run:  func() { err = change() },
 		Done: func() {
-			kp.running, kp.failed = false, err != nil
+			kp.running, kp.failed, kp.prunedFor = false, err != nil, start
 			kp.logs.RefreshChanged()
 			if prunes {
 				kp.askForUnverified()

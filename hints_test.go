@@ -9,6 +9,7 @@ import (
 	"io"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/env"
@@ -100,11 +101,17 @@ func TestAJudgeSeesUnsealedBlocksOnlyIfItAsks(t *testing.T) {
 		}}
 	}
 	net.StartAll()
-	body := nodetest.Random(300_000)
-	w := begun(t, producer, larkcast.Draft{Label: "7"}, body)
-	awaitCount(t, accepting, "hints_received", 1)
-	awaitCount(t, unaware, "drop_hint_not_accepted", 1)
-	awaitCount(t, rejecting, "drop_hint_not_accepted", 1)
+	var body []byte
+	w := begun(t, producer, larkcast.Draft{Label: "7"})
+	// A hint is not repaired, and those who refuse it do not relay it. So the block grows until one has reached each node.
+	nodetest.Until(t, "each node has judged a hint", func() bool {
+		piece := nodetest.Random(300_000)
+		_, err := w.Write(piece)
+		must(t, err)
+		body = append(body, piece...)
+		time.Sleep(time.Second)
+		return countOf(accepting, "hints_received") > 0 && countOf(unaware, "drop_hint_not_accepted") > 0 && countOf(rejecting, "drop_hint_not_accepted") > 0
+	})
 	id := sealed(t, w)
 	for _, m := range []*nodetest.Member{unaware, rejecting} {
 		if wantBody(t, m, id, body); countOf(m, "hints_received") > 0 {

@@ -100,10 +100,14 @@ func TestAJudgeSeesUnsealedBlocksOnlyIfItAsks(t *testing.T) {
 			return verdicts, nil
 		}}
 	}
+	// A node of unknown reach is served by relays alone, and those here may all refuse.
+	for _, m := range net.Members {
+		m.Config.Advertise = m.Config.Listen
+	}
 	net.StartAll()
 	var body []byte
 	w := begun(t, producer, larkcast.Draft{Label: "7"})
-	// A hint is not repaired, and those who refuse it do not relay it. So the block grows until one has reached each node.
+	// A hint is not repaired, so the block grows until one has reached each node.
 	nodetest.Until(t, "each node has judged a hint", func() bool {
 		piece := nodetest.Random(300_000)
 		_, err := w.Write(piece)

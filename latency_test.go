@@ -66,11 +66,11 @@ func TestTenLateBlocksShowInMetricsStatusAndLog(t *testing.T) {
 	t.Parallel()
 	const blocks, delay = 10, 3 * time.Second
 	// Each case holds the blocks up until released is closed.
-	for cause, holdUp := range map[string]func(producer, receiver *nodetest.Member, released chan struct{}) (before func(block int)){
-		"unheard": func(producer, _ *nodetest.Member, _ chan struct{}) func(int) {
-			return func(int) { producer.Muted.Store(true) }
+	for cause, holdUp := range map[string]func(producer, receiver *nodetest.Member, released chan struct{}) (begin func()){
+		"unheard": func(producer, _ *nodetest.Member, _ chan struct{}) func() {
+			return func() { producer.Muted.Store(true) }
 		},
-		"deferred": func(_, receiver *nodetest.Member, released chan struct{}) func(int) {
+		"deferred": func(_, receiver *nodetest.Member, released chan struct{}) func() {
 			receiver.Config.JudgeBlock = func(larkcast.Block) larkcast.Verdict {
 				select {
 				case <-released:
@@ -79,21 +79,10 @@ func TestTenLateBlocksShowInMetricsStatusAndLog(t *testing.T) {
 					return larkcast.NotYet
 				}
 			}
-			return func(int) {}
+			return func() {}
 		},
-		"paused": func(_, receiver *nodetest.Member, released chan struct{}) func(int) {
-			paused := make(chan struct{})
-			pause := sync.OnceFunc(func() { close(paused) })
-			receiver.Config.JudgeBlock = func(larkcast.Block) larkcast.Verdict {
-				pause()
-				<-released // on the event loop, so the datagrams wait in the socket
-				return larkcast.Accept
-			}
-			return func(block int) {
-				if block == 1 { // one that had begun to arrive would be late for its transfer
-					<-paused
-				}
-			}
+		"paused": func(_, receiver *nodetest.Member, released chan struct{}) func() {
+			return func() { receiver.Pause(released) }
 		},
 	} {
 		t.Run(cause, func(t *testing.T) {
@@ -106,15 +95,15 @@ func TestTenLateBlocksShowInMetricsStatusAndLog(t *testing.T) {
 			net.Write()
 			producer, receiver := net.Members[0], net.Members[2]
 			receiver.Config.Logger = slog.New(slog.NewTextHandler(log, nil))
-			before := holdUp(producer, receiver, released)
+			begin := holdUp(producer, receiver, released)
 			net.StartAll()
 			api := receiver.Serve()
 			release := sync.OnceFunc(func() { close(released) })
 			t.Cleanup(release)
 
+			begin()
 			began := time.Now()
-			for i := range blocks {
-				before(i)
+			for range blocks {
 				producer.MustPublish(nodetest.Random(20_000))
 			}
 			time.Sleep(delay)

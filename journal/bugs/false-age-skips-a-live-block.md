@@ -12,20 +12,22 @@ A header has no time, so an age is its holders' word. It is checked with a secon
 
 ## Fix
 
-An age that no second holder bears out counts only as far back as the node's last run. The rest is kept as downtime, which expires nothing. A sentry's word still counts.
+An age of over a minute counts only as far back as the node's last run. The rest is kept as downtime, which expires nothing. A sentry's word still counts.
+
+At first that held only if no second holder bore the age out. A tester (a model) showed that a new node which repeats the lie counts as the second. So the bound now holds however many peers agree.
+It applies when the block is saved, so the pull still takes an old backlog for old.
 
 ## Test
 
-`TestAnOnlyHoldersFalseAgeMakesNoJoinerSkipALiveBlock`.
+`TestAnOnlyHoldersFalseAgeMakesNoJoinerSkipALiveBlock` and `TestANewNodeThatRepeatsAFalseAgeDoesNotBearItOut`.
 
 ## Cost
 
-A node that restarts while it is behind, and then catches up from a single holder, keeps those blocks for longer: at most for a whole retention from its restart.
+A node that restarts while it is behind keeps its backlog for longer: at most for a whole retention from its restart.
+It drops that sooner if it needs the room. A disk for 102 minutes of blocks kept up (`TestATightDiskKeepsUpAfterARestartDuringCatchUp`).
 
 ## What is left
 
 **Open** where the nodes that fetch the block are new, or were away for as long as the false age. `TestAFalseAgeThatNoNodeCanDisproveMakesNoJoinerSkipALiveBlock` is expected to fail.
 They get the same bytes whether the holder published the block an hour ago or just now. A signed time would not help, since this holder is the producer.
 Only a rule that takes every such block for new serves both runs. Each node that catches up from one holder would then begin the retention afresh, so a network of two would outgrow its disks. `TestATrueAgeIsKeptThoughOnlyOnePeerHasTheBlock` forbids that.
-
-Two liars that are both asked are still believed, and a tester (a model) showed that a new node which repeats the lie counts as the second. The same bound could apply to them, but every node that restarts while it is behind would then pay the cost above. It was not built.

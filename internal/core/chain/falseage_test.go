@@ -60,18 +60,24 @@ func TestATrueAgeIsKeptThoughOnlyOnePeerHasTheBlock(t *testing.T) {
 
 func TestAnOnlyHoldersFalseAgeMakesNoJoinerSkipALiveBlock(t *testing.T) {
 	t.Parallel()
-	joinAfterAFalseAge(t, 0)
+	joinAfterAFalseAge(t, 0, 0)
+}
+
+func TestANewNodeThatRepeatsAFalseAgeDoesNotBearItOut(t *testing.T) {
+	t.Parallel()
+	joinAfterAFalseAge(t, 0, 1)
 }
 
 func TestAFalseAgeThatNoNodeCanDisproveMakesNoJoinerSkipALiveBlock(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "every node has the blocks")
-	joinAfterAFalseAge(t, window)
+	joinAfterAFalseAge(t, window, 0)
 }
 
 // joinAfterAFalseAge has a block's only holder call it old, to nodes that were stopped for some time before it was published.
-func joinAfterAFalseAge(t *testing.T, stopped time.Duration) {
-	w := newWorld(t, 6, 1)
+// Some new nodes take its word first.
+func joinAfterAFalseAge(t *testing.T, stopped time.Duration, newcomers int) {
+	w := newWorld(t, 6+newcomers, 1)
 	liar, joiner := w.nodes[0], w.nodes[5]
 	for _, n := range w.nodes[1:] {
 		n.kill()
@@ -88,6 +94,11 @@ func joinAfterAFalseAge(t *testing.T, stopped time.Duration) {
 			}
 		}
 		return m
+	}
+	for _, n := range w.nodes[6:] {
+		n.bootstrap = chain.BootstrapAt(liar.address())
+		n.restart(memfs.New())
+		w.until(10*time.Second, "the new node has the block", func() bool { return n.holds(h) })
 	}
 	for _, n := range w.nodes[1:5] {
 		n.start()
@@ -113,4 +124,26 @@ func TestABacklogThatItsOnlyHolderShowsPieceByPieceAsNewComesAtOnce(t *testing.T
 	}
 	late.push(missed[0], body)
 	w.meetsALyingMinority(late, missed)
+}
+
+// Its last run saved nothing, so the true ages of its backlog count as downtime.
+func TestATightDiskKeepsUpAfterARestartDuringCatchUp(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 1)
+	n := w.nodes[4]
+	for minute := range 150 {
+		switch minute {
+		case 1:
+			n.kill()
+			n.disk.SetCapacity(n.disk.Used() + 102*100_000)
+		case 55:
+			n.start()
+			n.kill()
+			n.start()
+		}
+		h := w.nodes[0].publish(100_000)
+		if w.run(time.Minute); minute > 55 && !n.holds(h) {
+			t.Fatalf("it lacks the block of minute %d", minute)
+		}
+	}
 }

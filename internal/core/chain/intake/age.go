@@ -85,7 +85,7 @@ func (ws *Wants) nextHolder(l *logs.Log, c *ageCheck) (holder *peer.Peer, more b
 		if c.tries < ageTries && (holder != nil || !ws.heads.KnowsHolders()) {
 			break
 		}
-		ws.takeUnchecked(c.wants[0])
+		c.wants[0].doubt = nil
 	}
 	if len(c.wants) > 0 && holder == nil {
 		c.tries++
@@ -97,12 +97,12 @@ func (ws *Wants) nextHolder(l *logs.Log, c *ageCheck) (holder *peer.Peer, more b
 	return holder, len(c.wants) > 0
 }
 
-// takeUnchecked ends the doubt about an age that no second holder has borne out. Unless it is a sentry's, it counts only as far back
-// as the node's last run, when its peers did not have the block. The rest is kept as downtime, which expires nothing.
-func (ws *Wants) takeUnchecked(w *Want) {
-	w.doubt = nil
-	left := ws.node.Started - ws.node.Store.LastStop()
-	if w.Born < left && ws.ranBefore && w.Header.Seq >= w.Log.Base && !ws.node.Table.BehindSentries() {
-		w.Born, w.Downtime = left, w.Downtime+left-w.Born
+// savedAge returns the age that a block is saved with. A second holder may only repeat the first. So unless it is a sentry's, a great age counts
+// only as far back as the node's last run, when its peers did not have the block. The rest is kept as downtime, which expires nothing.
+func (ws *Wants) savedAge(w *Want) (age, downtime time.Duration) {
+	born := w.Born
+	if w.Noted-born > minorAge && ws.ranBefore && w.Header.Seq >= w.Log.Base && !ws.node.Table.BehindSentries() {
+		born = max(born, ws.node.Started-ws.node.Store.LastStop())
 	}
+	return max(ws.node.Now()-born, time.Nanosecond), w.Downtime + born - w.Born // zero would say that this node has made the block
 }

@@ -24,7 +24,7 @@ At first it forgot what it had read for a refusal, as an independent tester (a m
 Take a snapshot of the machine after block 1. In one run it stops there. In the other it signs block 2, stops, and is rolled back. It then starts with the same bytes on every disk,
 and is asked for the same block 2. It must sign in the first run, so it does in the second. Only state outside the snapshot tells them apart. The node's peers are such state, and it does ask them.
 
-A file's time of birth would show a restore by copying, but no snapshot. It would also refuse an up-to-date record that was moved to another disk. It was not built.
+A file's time of birth would show a restore by copying, but no snapshot. A record that was moved to another disk is a copy too, and must sign, so the same two runs apply.
 
 A node that has been taken over can also call any header a replacement. An operator's replacement is the same request, and must pass.
 

@@ -25,8 +25,10 @@ After a fork, up to 13 bytes and 4 for each branch.
 
 ## What is left
 
-Anchors keep 32 bits, and so does the end of a position that has met no fork. Such a lineage is documented to fit 130 characters, which it nearly fills.
-With half as many anchors, honest forks would cause longer repeats. So a lookalike of an anchor stays hidden until the node gets the reader's version or its child.
+Anchors keep 32 bits, so a lookalike of an anchor stays hidden until the node gets the reader's version or its child. The key hides only a block of its own.
 `TestAReaderThatHasMetNoForkGetsALookalikeOnANodeThatLacksItsBranch` is expected to fail.
 
-A header names its parent by 64 bits, so without a new header nothing resists 2^32 hashes. Either way the key hides only a block of its own.
+[Anchors of 64 bits](../alternatives/whole-anchors.patch) passed that test, and broke what every reader relies on. Lineages passed their 130 characters, and a cursor had to be cut from 27 producers on, in place of about 40.
+
+No length within those bounds is enough. Positions are the same on every node, so they hold no secret, and the key can work out each beforehand. With 96 bytes for 18 anchors, one has at most 42 bits, and 2^21 hashes find two blocks that share them.
+Fewer anchors would make honest forks repeat more.

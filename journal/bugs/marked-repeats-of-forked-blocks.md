@@ -2,7 +2,17 @@
 
 **Found by** random schedules. **Open.** Nothing is lost, and each repeat has `possible` set.
 
-| case | why it stays | test, expected to fail |
-| --- | --- | --- |
-| Repeats from a node with holes push a real branch out of a position. | That node cannot tell them from real branches, and a position is bounded. [Two fixes failed](../expired-forks.md#a-position-full-of-repeats). | `TestRepeatsPushNoRealBranchOutOfAPosition` |
-| A node that saw part of a side branch fetches its expired end for a reader that took the whole branch. | The position names only the branch's own end, so a third branch would look the same. Not to fetch it would lose that block. [What was tried](../expired-forks.md#the-position-records-what-it-had). | `TestAnExpiredBlockInsideAReadersSideBranchDoesNotComeAgain` |
+## A position full of repeats
+
+Repeats from a node with holes push a real branch out of a position, and its blocks come again. `TestRepeatsPushNoRealBranchOutOfAPosition` is expected to fail.
+
+[Two fixes failed](../expired-forks.md#a-position-full-of-repeats), and no choice of what to forget can succeed. Take nine such blocks, of which one is a true sibling and eight are the reader's own ancestors.
+The node lacks the headers that link them, so it sees the same whichever is the sibling. It forgets the same one in all nine runs, and in one of them that is the sibling. Any larger position has such a run with more blocks.
+
+## An expired block in a side branch
+
+A node that saw part of a side branch fetches its expired end for a reader that took the whole branch. `TestAnExpiredBlockInsideAReadersSideBranchDoesNotComeAgain` is expected to fail.
+
+The position names only the branch's own end, and the headers in between have expired. A reader of a third branch gives the node the same evidence, and is owed the block.
+[Not to seek a block where a side branch passes](../alternatives/seek-nothing-under-a-side-branch.patch) ended the repeat, and lost that reader's block (`TestAnExpiredBlockBesideAReadersSideBranchIsFetched`).
+A marked repeat is the lesser bug. [An earlier fix](../expired-forks.md#the-position-records-what-it-had) covers the ends that a reader can foresee.

@@ -22,9 +22,9 @@ A node that joined later has pruned nothing. There only what a reader asked for,
 
 ## Other options, and wrong guesses
 
-To hand over every unexpired block below the base after 15 minutes was not built: with no fork at all, it would repeat what one slow stream reads from below a checkpoint to all the others. My first build took a joiner's numbers for expired unless it had noted a skip. It failed, since a joiner or a returner can note one over expired numbers too. To compare a block's age with that of a higher one fails when the key is idle and none is held.
+To hand over every unexpired block below the base after 15 minutes [failed](blocks-held-back-behind-a-reader.md): with no fork at all, it repeats what one slow stream reads from below a checkpoint to all the others. My first build took a joiner's numbers for expired unless it had noted a skip. It failed, since a joiner or a returner can note one over expired numbers too. To compare a block's age with that of a higher one fails when the key is idle and none is held.
 
-What stays is in [positions](../positions.md#what-stays): a fork between two anchors, whose other branch is lost, looks like a node that is behind (`TestAForkBetweenAReadersAnchorsComesInTime`). If such a block expires unread, [its node tells of it](sibling-expires-unread.md).
+What stays is [another bug](blocks-held-back-behind-a-reader.md): a fork between two anchors, whose other branch is lost, looks like a node that is behind (`TestAForkBetweenAReadersAnchorsComesInTime`). If such a block expires unread, [its node tells of it](sibling-expires-unread.md).
 
 ## Cost
 

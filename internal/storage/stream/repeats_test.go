@@ -42,9 +42,18 @@ func TestAForkBetweenAReadersAnchorsComesInTime(t *testing.T) {
 // The node saw the side branch only up to block 4, and the reader took it up to block 6.
 func TestAnExpiredBlockInsideAReadersSideBranchDoesNotComeAgain(t *testing.T) {
 	knownbug.Expect(t, "1 blocks came again")
-	items, side := signed(100), signed(6, otherBytes(3, 6))
+	wantExpiredEndOnce(t, signed(6, otherBytes(3, 6))[2:])
+}
+
+func TestAnExpiredBlockBesideAReadersSideBranchIsFetched(t *testing.T) {
+	wantExpiredEndOnce(t, signed(6, otherBytes(5, 6))[4:])
+}
+
+// wantExpiredEndOnce has a reader that took some siblings resume on a node with the record of another block 4, which a peer keeps.
+func wantExpiredEndOnce(t *testing.T, siblings []store.Item) {
+	items, side := signed(100), signed(4, otherBytes(3, 4))
 	side[3].Header.Replaces = true
-	r, s := readerOf(t, slices.Concat(items, side[2:])), storeWith(t, items[90:]...)
+	r, s := readerOf(t, slices.Concat(items, siblings)), storeWith(t, items[90:]...)
 	st.Must(t, s.BeginAfter(st.After(items[89])))
 	s.LearnExpiredEnd(store.ExpiredEnd{Header: side[3].Header, Rival: items[3].Header, Top: 4, Until: 4}, false)
 	f := stream.Follow(s, r.place())
@@ -55,17 +64,57 @@ func TestAnExpiredBlockInsideAReadersSideBranchDoesNotComeAgain(t *testing.T) {
 		st.Save(t, s, 0, fetched)
 	}
 	r.drain(f)
-	r.want(side, 0)
+	r.want(side[3:], 0)
 }
 
 func TestAnOldReaderThatHasHadItsRepeatsGetsNoArchiveLater(t *testing.T) {
 	knownbug.Expect(t, "blocks came again")
 	items := signed(40)
-	r, s := readerOf(t, items[:35]), storeWith(t, items[30:]...)
+	upgraded(t, readerOf(t, items[:35]), items).resume(storeWith(t, items...)).want(items, 0)
+}
+
+// An early release handed it other blocks 3 to 5, and then those from 6 on.
+func TestAnOldReaderThatHadCrossedFromALostBranchGetsTheOtherFromAnArchive(t *testing.T) {
+	items := signed(40)
+	r := readerOf(t, slices.Concat(signed(5, otherBytes(3, 5)), items[5:35]))
+	upgraded(t, r, items).resume(storeWith(t, items...)).want(items, len(items))
+}
+
+// upgraded has a reader resume with an old position at block 35, on a node whose history begins after block 30.
+func upgraded(t *testing.T, r *reader, items []store.Item) *reader {
+	s := storeWith(t, items[30:]...)
 	st.Must(t, s.BeginAfter(st.After(items[29])))
 	r.drain(stream.Follow(s, stream.Cursor{position.Old(st.After(items[34]))}))
 	r.repeats = 0
-	r.resume(storeWith(t, items...)).want(items, 0)
+	return r
+}
+
+// The node holds the same if the key never forked, and another stream reads slowly from below the checkpoint.
+func TestAForkBelowANodesCheckpointComesToAReaderWhoseBranchIsLost(t *testing.T) {
+	knownbug.Expect(t, "never came")
+	wantOnceFromBelowACheckpoint(t, signed(34, otherBytes(33, 34))[32:])
+}
+
+func TestWhatASlowStreamReadsBelowACheckpointIsNotRepeatedToTheOthers(t *testing.T) {
+	wantOnceFromBelowACheckpoint(t, signed(34)[32:])
+}
+
+func wantOnceFromBelowACheckpoint(t *testing.T, fetched []store.Item) {
+	var now time.Duration
+	items, s := signed(80), storeWith(t)
+	st.Must(t, s.BeginAfter(store.Position{Producer: st.Alice, Seq: 60}))
+	expect(t, stream.Follow(s, reached(t, items[:32])), "")
+	for _, item := range fetched {
+		item.Old = true
+		st.Save(t, s, 0, item)
+	}
+	r := readerOf(t, items)
+	f := stream.Follow(s, r.place())
+	f.ShareWaits(stream.NewWaits(func() time.Duration { return now }, func() bool { return true }))
+	r.drain(f)
+	now += store.DefaultGrace
+	r.drain(f)
+	r.want(fetched, 0)
 }
 
 // The sibling's number had expired already, so no header proves the fork.

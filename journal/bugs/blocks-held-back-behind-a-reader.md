@@ -1,0 +1,27 @@
+# Confirmed blocks behind a reader wait for 15 minutes, or for good
+
+**Found by** random schedules, and by an independent tester (a model) who read the stated limits. **Open.**
+
+## How it shows
+
+A reader has taken over eight blocks of a branch that is then lost everywhere. Its key has others confirmed in their place, and falls idle below the reader's number. Those come after 15 minutes.
+They do not come at all while the key stays there if they lie before the reader's start, or below its node's checkpoint.
+
+## Why no rule ends it
+
+Take a node with blocks up to 34, and a reader at 80 whose nearest anchors are 32 and 64. In one run the reader took other versions from 33 on, and their only holder is dead.
+In the other the key never forked, and the node is cut off from the holders of 35 to 80. The node has the same blocks, and the same silence from its peers.
+The positions differ only in hashes over bodies that it lacks. So whenever it hands over 33 and 34 in the first run, it repeats them in the second, which any partition causes.
+
+A position that named all of a key's 4,096 pending numbers would tell the runs apart. It would take 16 KB, and a lineage has 96 bytes.
+
+## Fixes that failed
+
+Each passed the test of its bug, and repeated blocks of a key that never forked.
+
+| fix | the bug's test, expected to fail | what it broke |
+| --- | --- | --- |
+| [Hand them over after 10 s](../alternatives/hand-over-after-ten-seconds.patch) | `TestAForkBetweenAReadersAnchorsComesInTime` | A node that is catching up repeats its history from block 1 (`TestANodeThatKeepsCatchingUpRepeatsNothing`). |
+| [Hand over what was fetched below a checkpoint, after the usual wait](../alternatives/hand-over-what-others-fetched.patch) | `TestAForkBelowANodesCheckpointComesToAReaderWhoseBranchIsLost` | What one slow stream reads comes again to all others (`TestWhatASlowStreamReadsBelowACheckpointIsNotRepeatedToTheOthers`). |
+
+Before the reader's start the second run is worse still: it would get the history that it chose to do without.

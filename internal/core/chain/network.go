@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
 
@@ -15,6 +16,9 @@ func (c *Chain) SetNetwork(n *network.Network) {
 	c.limiter.Reprice(c.node.Network.Limits, n.Limits)
 	if !sameProducers(c.node.Network, n) {
 		c.readiness.ListsChanged()
+		if c.listsUnknown(n) {
+			defer c.bases.LocateListed()
+		}
 	}
 	c.node.Network = n
 	c.heads.CompareClosed()
@@ -30,6 +34,16 @@ func (c *Chain) SetNetwork(n *network.Network) {
 	c.logs.RefreshChanged()
 	c.bases.AdoptProposals()
 	c.heads.AdoptListed()
+}
+
+// listsUnknown reports whether new lists add a key of which the node has no header, after it has settled where histories begin.
+func (c *Chain) listsUnknown(next *network.Network) bool {
+	keys := slices.Concat(next.Producers, next.Former)
+	for _, r := range next.Retired {
+		keys = append(keys, r.Key)
+	}
+	unknown := func(key ident.Key) bool { return c.node.Store.Latest(key) == nil }
+	return (c.node.Store.Begun() || c.readiness.Located()) && slices.ContainsFunc(c.node.Network.Unlisted(keys), unknown)
 }
 
 func sameProducers(a, b *network.Network) bool {

@@ -80,12 +80,14 @@ func (bs *Bases) SkippedTo(l *logs.Log, first uint64) bool {
 
 // noteSkip runs before a log's base moves, on peers' word, over the blocks up to a number. The skip is written with
 // that base. A new store passes over history as a rule, so it notes one only if all who agree have skipped too.
+// The same goes for a key that it lists after the start.
 func (bs *Bases) noteSkip(l *logs.Log, last uint64) {
 	o := bs.origins.Of(l)
 	expired := slices.ContainsFunc(bs.heads.Claims(l), func(cl *heads.Claim) bool {
 		return cl.Row.HasSay() && bs.heads.First(cl) > last && !cl.Skipped
 	})
-	if !bs.node.Store.Begun() && expired {
+	newlyListed := l.Through == 0 && bs.node.Now() < bs.checkpoint.heldUntil
+	if (!bs.node.Store.Begun() || newlyListed) && expired {
 		return
 	}
 	first, earlier := l.Through+1, bs.skipOf(l.Key)

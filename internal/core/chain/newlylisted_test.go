@@ -1,0 +1,70 @@
+package chain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+// rejoinAndListLate starts a node on an empty disk with only the first producer listed, and lists the others once it is ready.
+func (n *node) rejoinAndListLate() {
+	w, all := n.world, n.world.network.Producers
+	w.setNetwork(nil, func(lists *network.Network) { lists.Producers = []ident.Key{w.nodes[0].key} })
+	n.restart(memfs.New())
+	w.ready(n)
+	w.setNetwork([]*node{n}, func(lists *network.Network) { lists.Producers = all })
+}
+
+func TestANewStreamBeginsWhereTheHistoryOfANewlyListedKeyDoes(t *testing.T) {
+	t.Parallel()
+	for _, live := range []int{0, 3} {
+		w := newWorld(t, 5, 2)
+		n := w.nodes[4]
+		w.history(2, 5, 100)
+		w.run(untilPruned)
+		w.history(2, live, 100)
+		n.rejoinAndListLate()
+		var got []stream.Event
+		for f, end := stream.FollowFromStart(n.Store), w.clock.Now()+8*time.Second; w.clock.Now() < end; w.run(100 * time.Millisecond) {
+			got = append(got, events(f)...)
+		}
+		if slices.ContainsFunc(got, isGap) || len(got) != 1+2*live {
+			t.Errorf("with %d live blocks of each key the stream has %d events, and a gap: %v", live, len(got), slices.ContainsFunc(got, isGap))
+		}
+	}
+}
+
+func TestAKeyThatHasNeverPublishedHoldsUpNewStreamsOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 1)
+	n := w.nodes[4]
+	for i, within := range []time.Duration{time.Second, 2 * time.Second} { // the second while no peer answers
+		w.setNetwork(w.nodes, func(lists *network.Network) {
+			lists.Producers = slices.SortedFunc(slices.Values(append(slices.Clone(lists.Producers), w.nodes[1+i].key)), ident.Key.Compare)
+		})
+		w.until(within, "streams can start", func() bool { _, settled := stream.Origin(n.Store); return settled })
+		w.isolate(n.index)
+	}
+}
+
+func TestExpiredBlocksOfAKeyThatNewNodesListLateAreNotTakenForSkipped(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 2)
+	producer := w.nodes[1]
+	w.history(2, 5, 100)
+	w.run(untilPruned)
+	live := w.history(2, 3, 100)
+	for _, n := range append(w.nodes[2:], producer) {
+		n.rejoinAndListLate()
+		w.spread(live...)
+		if w.run(5 * time.Second); len(n.Store.Skips(n.env.Now())) > 0 {
+			t.Errorf("node %d has noted a skip", n.index)
+		}
+	}
+	producer.publish(100)
+}

@@ -34,9 +34,21 @@ With its usual 30 s and drain, deep now delivers every vote, and blocks take 2.1
 
 `TestJammedSharedLinksBreakNoPromise`, with `-long`, failed without the fix. `TestUnansweredPollsShowAJamOnlyUnderAQueueAndItEnds` holds the verdict.
 
+## Nodes that missed the jam
+
+On links that are a quarter slower still, and a load that begins 3 s after the nodes have joined, two to five of 160 nodes lost 1 to 4% of the votes. The joining was not the cause.
+Those nodes never found the jam: their stamps showed 0 to 300 ms, and their polls took seconds but were answered, since timeouts grow. So they were owed no votes.
+
+| what else shows a jam | seeds that break the promise |
+| --- | --- |
+| nothing | 3 of 3 |
+| a slow answer counts as none | 3 of 6: that still needs a delay from the stamps |
+| **a quarter of the answers are slow, under a confirmed queue** | 0 of 6, and no vote is lost after a drain of 22 s |
+
+Unanswered polls still need that delay, or a partition would look like a jam. `TestLinksThatJamJustAfterTheirNodesHaveJoinedLoseNoVotes` failed without this.
+
 ## What is left
 
-On links that are a quarter slower still, and a load that begins 3 s after the nodes have joined, some nodes lacked 1 to 3% of the votes when the run ended. The second reader of tests gave that run a drain of 30 s, and they stayed lost. `TestLinksThatJamJustAfterTheirNodesHaveJoinedLoseNoVotes` is expected to fail.
 Links that are slower than one copy of the votes must lose what was accepted before that showed: `TestSharedLinksThatAreSlowerThanTheVotesLoseNone` is expected to fail.
 
 ## Cost

@@ -42,9 +42,9 @@ type queueing struct {
 	nextCheck env.Time
 	// knownUntil is when the latest block that has been seen to its end is forgotten.
 	knownUntil env.Time
-	// unanswered is the share of recent polls that had no answer in time.
-	unanswered  float64
-	jammedUntil env.Time
+	// unanswered is the share of recent polls that had no answer in time, and slow that of the answers which were held up.
+	unanswered, slow float64
+	jammedUntil      env.Time
 }
 
 // probe is how a request fared while stamps showed a queue.
@@ -136,6 +136,19 @@ func (c *NeighbourLag) ObservePoll(answered bool) {
 	}
 	if delay := c.QueueDelay(); delay >= jammedQueue || delay > 0 && q.unanswered > jammedLoss {
 		q.jammedUntil = c.env.Now() + jamTerm
+	}
+}
+
+// ObserveAnswer takes how long the answer to a poll took. Stamps may show a node little of a jam, and timeouts grow with it.
+// So where a queue is confirmed, answers that have met a jammed one each way count too.
+func (c *NeighbourLag) ObserveAnswer(from *Peer, took time.Duration) {
+	c.ObservePoll(true)
+	q, now := &c.queueing, c.env.Now()
+	if q.slow -= q.slow / jamSamples; took > from.RTT+2*(jammedQueue+from.SchedDelay()) {
+		q.slow += 1.0 / jamSamples
+	}
+	if q.confirmed && now-q.shown < queueMemory && q.slow > jammedLoss/2 {
+		q.jammedUntil = now + jamTerm
 	}
 }
 

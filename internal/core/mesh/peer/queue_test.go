@@ -46,3 +46,23 @@ func TestUnansweredPollsShowAJamOnlyUnderAQueueAndItEnds(t *testing.T) {
 		t.Error("the jam outlasts the loss")
 	}
 }
+
+func TestSlowAnswersShowAJamThatStampsDoNot(t *testing.T) {
+	clock := envtest.NewClock(time.Hour)
+	p := telling(clock, make([]time.Duration, 40)...)[0]
+	neighbourLag := p.NeighbourLag
+	jams := func(took time.Duration) bool {
+		for range 2 * jamSamples {
+			neighbourLag.ObserveAnswer(p, p.RTT+took)
+		}
+		return neighbourLag.Jammed()
+	}
+	if jams(2 * time.Second) {
+		t.Error("it is a jam though no block has met a queue")
+	}
+	jams(0)
+	neighbourLag.Ping = func(*Peer) {}
+	if neighbourLag.ObserveQueue(lateBy); jams(jammedQueue) || !jams(2*time.Second) {
+		t.Error("the verdict does not follow the answers")
+	}
+}

@@ -20,7 +20,20 @@ A burst that clearly outruns the estimate brings a train forward at once. A stri
 
 ## What is left
 
-Under 20% loss, two seeds of four take 3.2 and 5.0 s where a link that never fell takes 1.1. We suspect lost requests for trains, each of which costs a timeout.
+Under 20% loss the block can take up to 4.4 s longer, which is within the promised 10 s. Traces show three causes:
+
+- A train finds at most four times the rate, so a recovery takes four in a row. A request that is lost, or that a peer declines while it pushes the block, costs about a second.
+- The loss itself sets a limit at the slow pace, which ends only once cuts have failed to lower it.
+- Relays learn of the new rate up to 1.5 s later.
+
+| attempt | seeds over 2 s longer | at worst |
+| --- | --- | --- |
+| none | 8 of 16 | 4.4 s |
+| three copies of each request | 8 of 48 | 6.2 s |
+| and trains lift a limit that loss has cut further | 7 of 48 | 2.8 s |
+| [that, and in place of the copies a wait of 100 ms for a train to begin](../alternatives/impatient-trains.patch) | 7 of 48 | 2.7 s |
+
+None is kept. None is a cure, and by our reading the last sends more trains into a slow link whose shaper lets bursts through.
 `TestALossyDownlinkThatRecoversIsFilledWithinTwoSeconds` is expected to fail.
 
 ## Cost

@@ -15,6 +15,7 @@ The guard barred a node for 5 s after a burst of 500 packets. Of 20 blocks, 2 to
 ## Fix
 
 The early end is deleted. A limit is instead at least twice the rate of the blocks that were just published, which the node knows from their headers. That holds for the limit of five minutes too, so two outages in a row no longer make a large block late.
+It follows the votes in peers' tallies likewise. Without that, a sound node lost 6% of a storm that began after its outage (`TestAnOutageLeavesRoomForVotesThatBeginLater`).
 
 Trains count as bursts, from 80 packets, but not towards the limit's rate, which is no lower than before. A guarded node claims no more uplink than its limit, and advises the least burst. Relays of `f7e2ce67` heed both.
 

@@ -79,14 +79,14 @@ func (r *recovery) firstPostponed(p *peer.Peer, tally *wire.VoteTally) uint64 {
 		return w.now() >> slotBits
 	}
 	held := float64(min(heldSeconds*w.most, maxHeldBytes/w.meanSize()) / 2)
-	kept := time.Duration(min(retention.Seconds(), held/rateOf(tally)) * float64(time.Second))
+	kept := time.Duration(min(retention.Seconds(), held/rateOf(tally.Slots)) * float64(time.Second))
 	return before(w.now(), max(kept-lastTries, 0))>>slotBits + 1
 }
 
-// rateOf returns the votes a second that a tally shows.
-func rateOf(tally *wire.VoteTally) (votes float64) {
-	for _, sum := range tally.Slots {
+// rateOf returns the votes a second that consecutive slots show.
+func rateOf(slots []wire.SlotSum) (votes float64) {
+	for _, sum := range slots {
 		votes += float64(sum.Count)
 	}
-	return votes / (time.Duration(max(len(tally.Slots), 1)<<slotBits) * time.Microsecond).Seconds()
+	return votes / (time.Duration(max(len(slots), 1)<<slotBits) * time.Microsecond).Seconds()
 }

@@ -206,20 +206,33 @@ func TestOneOutageMakesNoFarLargerBlockLate(t *testing.T) {
 	l.wantPromisesFrom(t, 0)
 }
 
-// The first outage makes the node forget its trains, the second sets a limit for a minute, and the third for five.
+// The second begins soon after the first one's limit has ended, and sets one for five minutes.
 func TestOutagesInARowMakeNoFarLargerBlockLate(t *testing.T) {
-	for _, outages := range [][]int{{2, 6}, {2, 6, 30}} {
-		t.Run(fmt.Sprint(len(outages)), func(t *testing.T) {
-			t.Parallel()
-			duration := fmt.Sprintf("duration=%ds", 3*(slices.Max(outages)+5))
-			l, all := newLAN(t, 7, 1, duration, "blocks.size=500000", "votes.rate=50", "drain=20s"), 1.0
-			slots := l.Plan.Slots
-			slots[len(slots)-1].Size = 16_000_000
-			for _, slot := range outages {
-				l.Plan.Faults = append(l.Plan.Faults, plan.Fault{Kind: scenario.Degrade, At: slots[slot].At + 35*time.Millisecond, For: 3500 * time.Millisecond, Nodes: []int{l.other}, Link: link.Conditions{Loss: &all}})
-			}
-			l.wantPromisesFrom(t, 0)
-		})
+	t.Parallel()
+	l := newLAN(t, 7, 1, "duration=93s", "blocks.size=500000", "votes.rate=50", "drain=20s")
+	l.Plan.Slots[len(l.Plan.Slots)-1].Size = 16_000_000
+	l.failAsBlocksEnd(2, 26)
+	l.wantPromisesFrom(t, 0)
+}
+
+// failAsBlocksEnd begins an outage near the end of some blocks of 500 KB.
+func (l lan) failAsBlocksEnd(slots ...int) {
+	all := 1.0
+	for _, slot := range slots {
+		l.Plan.Faults = append(l.Plan.Faults, plan.Fault{Kind: scenario.Degrade, At: l.Plan.Slots[slot].At + 36*time.Millisecond, For: 3500 * time.Millisecond, Nodes: []int{l.other}, Link: link.Conditions{Loss: &all}})
+	}
+}
+
+// The only voter starts after an outage has set a limit of 10 Mbit/s, and its votes take 18.
+func TestAnOutageLeavesRoomForVotesThatBeginLater(t *testing.T) {
+	t.Parallel()
+	l := newLAN(t, 7, 1, "duration=27s", "blocks.size=500000", "votes.rate=2000", "votes.size=1024")
+	voter := (l.other + 1) % 7
+	l.Plan.Nodes[l.producer].Voter, l.Plan.Nodes[voter].Voter = false, true
+	l.Plan.Faults = []plan.Fault{{Kind: scenario.Kill, For: 14 * time.Second, Nodes: []int{voter}}}
+	l.failAsBlocksEnd(2)
+	for _, v := range run(t, l.Trial).Violations {
+		t.Error(v.Detail)
 	}
 }
 

@@ -36,7 +36,7 @@ type Estimator struct {
 	Full func() bool
 	// Guarded, if set, is called when peers must learn of the rates at once, or their next push may cut the node off.
 	Guarded func()
-	// Demand returns the bytes a second of the blocks that have lately been published, whether or not they have come.
+	// Demand returns the bytes a second of the latest blocks, or of the votes if that is more, whether or not they have come.
 	Demand func() float64
 
 	env    *env.Env

@@ -13,7 +13,7 @@ import (
 //
 // An outage can begin amid a burst too. But a guard lets no larger burst pass than the one that trips it.
 // Invariant: a limit outlasts briefGuard only if none has passed since the last bar, and it leaves room for the load
-// and for the blocks that are due. So a wrong verdict makes none late.
+// and for the blocks and votes that are due. So a wrong verdict makes none too late.
 type guard struct {
 	// came is as of at, and most the highest since the last bar.
 	came, most inflow
@@ -63,7 +63,7 @@ func (g *guard) trip(now env.Time) {
 		rate = min(rate, alikeShare*g.limit())
 	}
 	switch {
-	case !alike(g.came.burst, g.most.burst) && !alike(g.came.recent, g.most.recent):
+	case !alike(g.came.burst, g.most.burst) && !alike(g.came.recent, max(g.most.recent, leastFlood)):
 		g.hold = briefGuard
 	case g.hold > briefGuard && now < g.until+longestHold:
 		rate, g.hold = min(rate, g.limit()), lastPause

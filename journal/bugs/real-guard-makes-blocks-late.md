@@ -27,7 +27,7 @@ Trains count as bursts, from 80 packets, but not towards the limit's rate, which
 
 ## Test
 
-`TestAGuardWithASmallBurstBreaksNoPromise` and `TestOutagesInARowMakeNoFarLargerBlockLate` failed without the fix. The tester's script holds with bursts of 500 and 300.
+`TestAGuardWithASmallBurstBreaksNoPromise` failed without the fix. `TestOutagesInARowMakeNoFarLargerBlockLate` fails if the limit does not follow the blocks. The tester's script holds with bursts of 500 and 300.
 
 ## What is left
 

@@ -37,6 +37,11 @@ Sending no vote that has under 300 ms left gave 8, and refusing casts as soon as
 Polling once a second, and answering no poll, while the uplink is short gave 3. On seeds 9201 to 9488 that left 15 of 22 bad runs, and 3,986 of 4,657 pairs.
 It was dropped: it is no cure, and a peer with no other contact would take the voter for silent. Over both sets, one run in 13 is bad today.
 
+## The tail probe is back
+
+A seed of `TestNoMomentOfAFallLosesVotesOfTheOnlyRelayOrOfAProducer` failed once vote IDs had changed. A full modem had dropped copies of the last vote, no later handoff could overtake them, and their timeout took 1.8 s on an idle link.
+The rule for that [had been deleted](../votes-loud-voter.md) as useless. Without it, 9 of 400 runs of the only relay ended with a vote missing, and 3 with over 0.1%. With it, 3 of 800 do, and none has over 0.1%.
+
 ## Cost
 
 On a short uplink, a lost handoff that no later one overtakes is sent again 500 ms later.

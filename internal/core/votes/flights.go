@@ -21,6 +21,25 @@ type flights struct {
 	passed env.Time
 	// queueing is how long that one waited in the modem.
 	queueing time.Duration
+	// tail ends the wait for the last handoffs, which no later one can overtake.
+	tail *env.Timer
+}
+
+func newFlights(e *env.Env, c *credit, g *goodput) *flights {
+	f := &flights{env: e, credit: c, goodput: g}
+	f.tail = e.NewTimer(f.probeTail)
+	return f
+}
+
+// probeTail gives up all handoffs. Nothing has left for longer than the modem's queue, so a second try takes no other's place.
+func (f *flights) probeTail() {
+	jobs := f.jobs
+	f.jobs = nil
+	for _, j := range jobs {
+		if j.unacked > 0 {
+			j.lost()
+		}
+	}
 }
 
 // mayWait reports whether a handoff that left at some time may still be in the modem's queue.
@@ -47,6 +66,10 @@ func (f *flights) left(j *ownJob) {
 		f.jobs = f.jobs[1:]
 	}
 	f.jobs = append(f.jobs, j)
+	f.tail.Stop()
+	if f.goodput.recovering() {
+		f.tail.Reset(max(j.to.RTT, f.credit.roundTrip) + f.queueing + carrierSlack + f.env.Lag())
+	}
 }
 
 // overtaken returns the handoffs that left before an acked one, and whose own acks should have come by now.

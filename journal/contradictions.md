@@ -8,8 +8,8 @@ Where the code still falls short of it, that is a [known issue](../docs/known-is
 | 1 | Every stream hands over a confirmed block. | Stands. Each way to miss one is a known issue, under "Lost blocks". |
 | 2 | Any node tells a `conflict` for an expired branch. | A node that has never heard of the fork cannot. The silent case is a known issue. |
 | 3 | Which of several positions counts. | The latest, everywhere. |
-| 4 | A ready node has saved what its peers name. | Stands. A spared backlog is a known issue. |
-| 5 | One listed key makes no node unready, and stops nobody's votes. | Stands. A prolonged start and a slow, overloaded judge are known issues. This and 4 cannot both hold in full: a key can always make more backlog than a link carries. |
+| 4 | A ready node has saved what its peers name. | Stands. A start now spares only a backlog that cannot have been confirmed. |
+| 5 | One listed key makes no node unready, and stops nobody's votes. | Stands. A prolonged start is a known issue. This and 4 cannot both hold in full: a key can always make more backlog than a link carries. |
 | 6 | Every drop is counted, and a restart loses no vote. | Stands. The exceptions are known issues, under "Lost votes". |
 | 7 | Events of a `POST` carry a cursor. | Only with `cursors=true`, as released. The guide now says so. |
 | 8 | `ErrBusy` takes nothing. | But for the votes that a cast reports as accepted, which cannot be called back. |

@@ -31,11 +31,11 @@ func TestCommittedTransactionsAreKeptForTheTopicsMemoryAndReadOnce(t *testing.T)
 				block := &types.Block{Header: types.Header{Time: time.Now()}, Data: types.Data{Txs: types.Txs{fmt.Append(nil, i)}}}
 				time.Sleep(time.Second)
 				if blocks.all = append(blocks.all, block); i%readEvery == 0 {
-					c.read(&blocks, nil)
+					c.read(&blocks)
 				}
 			}
 			for age := range 6 * kept {
-				if _, found := c.find(fmt.Append(nil, 6*kept-age)); found != (age < kept) && age != kept {
+				if found := c.has(fmt.Append(nil, 6*kept-age)); found != (age < kept) && age != kept {
 					t.Errorf("after %d s it is %v that a transaction is found", age, found)
 				}
 			}

@@ -51,18 +51,18 @@ func (n *Node) judgeTransactions(ctx context.Context, batch []larkcast.Message) 
 	if n.lags() { // so it cannot tell what has been committed
 		return slices.Repeat([]larkcast.Verdict{larkcast.NotYet}, len(batch)), nil
 	}
-	n.committed.read(n.comet.BlockStore(), nil)
 	type result struct {
 		index   int
 		verdict larkcast.Verdict
 	}
 	results := make(chan result, len(batch))
 	for i, m := range batch {
-		if _, found := n.committed.find(m.Data); found {
+		fresh := n.freshPosts(m.Data)
+		if len(fresh) == 0 {
 			results <- result{i, larkcast.Reject}
 			continue
 		}
-		err := n.comet.Mempool().CheckTx(m.Data, func(r *abci.ResponseCheckTx) {
+		err := n.comet.Mempool().CheckTx(fresh[0], func(r *abci.ResponseCheckTx) {
 			if r.IsOK() {
 				results <- result{i, larkcast.Accept}
 			} else {

@@ -207,7 +207,6 @@ func (n *Node) run(env *rpccore.Environment, in *inbox, limits *config.P2PConfig
 	if err := n.advance(); err != nil {
 		return err
 	}
-	n.committed.read(n.comet.BlockStore(), env.StateStore)
 	if err := n.watchConsensus(in.stepped); err != nil {
 		return err
 	}

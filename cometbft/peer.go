@@ -3,6 +3,7 @@ package cometbft
 import (
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/cometbft/cometbft/libs/service"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/conn"
+	mempoolpb "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	"github.com/cometbft/cometbft/types"
 	"github.com/cosmos/gogoproto/proto"
 
@@ -34,6 +36,7 @@ type streamPeer struct {
 	metrics  *p2p.Metrics
 	channels *conn.MConnection
 	height   atomic.Int64
+	backlog  backlog
 	removed  atomic.Bool
 	supplies atomic.Bool // it has sent a snapshot or a block
 }
@@ -70,11 +73,20 @@ func (p *streamPeer) send(e p2p.Envelope, write func(byte, []byte) bool) bool {
 	if e.ChannelID == consensus.StateChannel { // the consensus reactor tells all peers of the switch of each step
 		return true
 	}
+	var prefix []byte
+	if m, ok := e.Message.(*mempoolpb.Txs); ok && len(m.Txs) == 1 { // the reactor sends no batches
+		if held, skip := p.backlog.holds(m.Txs[0]); held {
+			return skip
+		}
+		if isPost(m.Txs[0]) {
+			prefix = []byte(postField)
+		}
+	}
 	if w, ok := e.Message.(p2p.Wrapper); ok {
 		e.Message = w.Wrap()
 	}
 	data, err := proto.Marshal(e.Message)
-	if err != nil || !write(e.ChannelID, data) {
+	if data = slices.Insert(data, 0, prefix...); err != nil || !write(e.ChannelID, data) {
 		return false
 	}
 	p.metrics.PeerSendBytesTotal.With(p.labels(e.ChannelID)...).Add(float64(len(data)))

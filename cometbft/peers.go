@@ -1,6 +1,7 @@
 package cometbft
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -25,8 +26,6 @@ const (
 	peerService = "cometbft.peer.1"
 	// statusPause is how often peers are asked for their heights, besides after each block.
 	statusPause = 2 * time.Second
-	// heightsKnownAfter a commit, each peer that has the block has said so.
-	heightsKnownAfter = statusPause + time.Second
 	// A node that is short of peers searches at pauses that double between these.
 	minSearchPause, maxSearchPause = 250 * time.Millisecond, 8 * time.Second
 	// Peers are swapped about once a minute. Otherwise the sides of a long partition would keep to themselves after it.
@@ -148,6 +147,7 @@ func (ps *peers) keep(stream larkcast.PeerConn, outbound bool) {
 		},
 		func(cause any) { offer(broken, cause) }, p2p.MConnConfig(ps.limits))
 	p.channels.SetLogger(ps.log.With("peer", p.key))
+	p.backlog.txs = ps.offered()
 	if !ps.join(p) {
 		return
 	}
@@ -216,12 +216,16 @@ func (ps *peers) receive(p *streamPeer, channel byte, data []byte) (err error) {
 	switch m := m.(type) {
 	case *blocksyncpb.StatusResponse:
 		p.height.Store(m.Height)
+		if due := p.backlog.release(m.Height - ps.comet.BlockStore().Height()); due != nil {
+			go ps.offerAgain(p, due) // it ends with the peer, as the reactor's own routine does
+		}
 	case *blocksyncpb.BlockResponse, *statesyncpb.SnapshotsResponse:
 		p.supplies.Store(true)
-	case *mempoolpb.Txs: // a peer that lags may have taken them from the topic
-		ps.committed.read(ps.comet.BlockStore(), nil)
-		if m.Txs = slices.DeleteFunc(m.Txs, func(tx []byte) bool { return ps.committed.isStale(tx, p.GetHeight()) }); len(m.Txs) == 0 {
-			return nil
+	case *mempoolpb.Txs:
+		if bytes.HasPrefix(data, []byte(postField)) {
+			if m.Txs = ps.freshPosts(m.Txs...); len(m.Txs) == 0 {
+				return nil
+			}
 		}
 	}
 	ps.owners[i].Receive(p2p.Envelope{Src: p, ChannelID: channel, Message: m})

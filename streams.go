@@ -34,7 +34,7 @@ type Origin = overlay.Origin
 
 // PeerConn is a stream to another node. Its bytes arrive in order and unchanged, or it fails. It stays open while it
 // is silent, so give it deadlines, and close it. After Close the peer has up to 5 minutes to read what was written,
-// or 2 s once [Node.Close] is called, which reports it if that was not enough.
+// or 2 s once [Node.Close] is called, which reports it if that was not enough. A peer that closes its end counts as having read.
 type PeerConn interface {
 	net.Conn
 	// Peer returns the other node's key, which their session has proved.

@@ -23,4 +23,4 @@ And it counted the streams of a connection that had ended as read.
 
 ## Cost
 
-A stop takes a round trip more if a stream has just been closed. If its peer is dead or slow, it takes 2 s more, which a restart then lacks of the votes' window. A peer of `f7e2ce67` that reads over a second late still gets an error that the writer does not see.
+A stop takes a round trip more if a stream has just been closed. If its peer is dead or slow, it takes 2 s more, which a restart then lacks of the votes' window. A peer of `f7e2ce67` that reads over a second late still gets an error that the writer does not see: `TestAStopCutsOffNoSlowReaderOfAnEarlierReleaseInSilence` is expected to fail.

@@ -212,7 +212,9 @@ func (h *Host) shake(ctx context.Context, a *attempt, r *remote, service string)
 	r.dialing[a], h.reading = cancel, true
 	r.connections++
 	h.mu.Unlock()
-	conn, err := h.transport.Dial(h.metered(ctx), r, h.tlsFor(service), h.quicFor(-1))
+	ctx = h.metered(ctx)
+	meterOf(ctx).dialed = true
+	conn, err := h.transport.Dial(ctx, r, h.tlsFor(service), h.quicFor(-1))
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(r.dialing, a)

@@ -31,14 +31,16 @@ type meterKey struct{}
 // meter is the memory of one connection. It is the connection's trace.
 type meter struct {
 	review func() // is called without mu
+	dialed bool   // by this end. A caller that aborts has given up its answer, so only a service's aborts are followed.
 
 	mu       sync.Mutex
 	streams  map[quic.StreamID]*unread
 	unseen   quic.StreamID // the lowest that has not been opened or accepted
 	held     int
 	inFlight int
-	reviewed int // the least use since the last review
-	untold   int // what has been given back since the last probe
+	reviewed int        // the least use since the last review
+	untold   int        // what has been given back since the last probe
+	aborted  []progress // the last maxAborted streams that this end has aborted
 
 	written   map[quic.StreamID]*written
 	peerTells bool // how far it has read. Earlier releases do not.
@@ -50,6 +52,8 @@ type unread struct {
 	spans  map[int64]int // memory, by the span in which the frames end
 	held   int           // in all spans
 	closed bool          // or read to its end, so that no more are kept
+	end    int64         // where the peer has closed it, and until then 0
+	reset  bool          // by the peer, which voids that
 }
 
 // add counts a frame, and returns its memory.
@@ -88,8 +92,17 @@ func (m *meter) RecordEvent(event qlogwriter.Event) {
 	switch e := event.(type) {
 	case qlog.PacketReceived:
 		for _, f := range e.Frames {
-			if frame, ok := f.Frame.(*qlog.StreamFrame); ok {
+			switch frame := f.Frame.(type) {
+			case *qlog.StreamFrame:
 				m.keep(frame)
+			case *qlog.ResetStreamFrame:
+				if u := m.incoming(frame.StreamID); u != nil {
+					u.reset = true
+				}
+			case *qlog.StopSendingFrame:
+				if w := m.written[frame.StreamID]; w != nil {
+					w.aborted = m.dialed && frame.ErrorCode != codeClosed
+				}
 			}
 		}
 	case qlog.PacketSent:
@@ -118,13 +131,33 @@ func (m *meter) RecordEvent(event qlogwriter.Event) {
 }
 
 func (m *meter) keep(f *qlog.StreamFrame) {
-	u, end := m.streams[f.StreamID], f.Offset+f.Length
-	if u == nil && f.StreamID >= m.unseen {
-		u = m.stream(f.StreamID)
+	u, end := m.incoming(f.StreamID), f.Offset+f.Length
+	if u == nil || u.closed {
+		return
 	}
-	if u != nil && !u.closed && f.Length > 0 && end > u.read {
+	if f.Length > 0 && end > u.read {
 		m.held += u.add(f)
 	}
+	if f.Fin {
+		u.end = end
+	}
+}
+
+// incoming returns a stream that the peer has named, or nil if this end has forgotten it.
+func (m *meter) incoming(id quic.StreamID) *unread {
+	if id >= m.unseen {
+		return m.stream(id)
+	}
+	return m.streams[id]
+}
+
+// atEnd reports whether the peer has closed a stream, and a Read of some more bytes has left nothing of it.
+// quic-go no longer says so once the connection has ended.
+func (m *meter) atEnd(id quic.StreamID, more int) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	u := m.streams[id]
+	return u != nil && !u.reset && u.end > 0 && u.read+int64(more) == u.end
 }
 
 func (m *meter) stream(id quic.StreamID) *unread {
@@ -156,10 +189,13 @@ func (m *meter) read(id quic.StreamID, bytes int, ended bool) bool {
 }
 
 // closed notes that the application reads no more. quic-go keeps the frames until the peer has ended the stream too.
-func (m *meter) closed(s *quic.Stream) {
+func (m *meter) closed(s *quic.Stream, aborted bool) {
 	id := s.StreamID()
 	m.mu.Lock()
 	m.stream(id).closed = true
+	if aborted && !m.dialed {
+		m.aborted = append(m.aborted[max(0, len(m.aborted)+1-maxAborted):], progress{id, m.stream(id).read})
+	}
 	m.mu.Unlock()
 	s.SetReceiveFinalSizeCallback(func(int64) {
 		m.mu.Lock()

@@ -21,6 +21,8 @@ const (
 	tellStep = streamMemory / 5
 	// A probe lists up to maxListed streams, and an end follows maxFollowed. Beyond those the oldest count as read.
 	maxListed, maxFollowed = 64, 256
+	// It also lists the last maxAborted that this end has aborted, so that their writers know whether anything was unread.
+	maxAborted = MaxStreams
 	// flushWait is how long a node that stops waits for its peers to read, and flushPoll how often it looks.
 	// The node's own readers are away meanwhile, so it leaves most of the votes' window for a restart.
 	flushWait, flushPoll = 2 * time.Second, 5 * time.Millisecond
@@ -34,10 +36,21 @@ var ErrUnread = errors.New("closed streams that their peers may not have read wh
 // written is one stream's frames, as the peer's meter has them.
 type written struct {
 	unread
-	framed int64         // where the last frame ends
-	sent   time.Time     // when that left, or writing ended
-	size   int64         // once writing has ended, and until then 0
-	moved  chan struct{} // holds a token when a Write should look again
+	framed  int64         // where the last frame ends
+	sent    time.Time     // when that left, or writing ended
+	size    int64         // once writing has ended, and until then 0
+	moved   chan struct{} // holds a token when a Write should look again
+	aborted bool          // by the peer. One that closes a stream has taken what it wanted.
+}
+
+// progress is how far a stream has been read.
+type progress struct {
+	id   quic.StreamID
+	read int64
+}
+
+func (p progress) appendTo(b []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.id)), uint64(p.read))
 }
 
 func signal(c chan<- struct{}) {
@@ -47,7 +60,7 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-// appendProgress appends the lowest stream that this end has not seen, and then each that it still reads, with how far it has.
+// appendProgress appends the lowest stream that this end has not seen, and then each that it still reads or has aborted, with how far it has read.
 func (m *meter) appendProgress(b []byte) []byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -55,7 +68,10 @@ func (m *meter) appendProgress(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(m.unseen))
 	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(m.streams)), func(id quic.StreamID) bool { return m.streams[id].closed })
 	for _, id := range ids[max(0, len(ids)-maxListed):] {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(id)), uint64(m.streams[id].read))
+		b = progress{id, m.streams[id].read}.appendTo(b)
+	}
+	for _, p := range m.aborted {
+		b = p.appendTo(b)
 	}
 	return b
 }
@@ -83,7 +99,7 @@ func (m *meter) onProgress(b []byte) {
 	for id, w := range m.written {
 		if offset, listed := read[id]; listed {
 			w.advance(min(offset, w.framed))
-		} else if int64(id) < numbers[0] {
+		} else if int64(id) < numbers[0] && (!w.aborted || w.size > 0 && !m.lacks(w)) {
 			delete(m.written, id)
 		}
 		signal(w.moved)
@@ -159,7 +175,7 @@ func (m *meter) worthWaiting(id quic.StreamID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	w := m.written[id]
-	return w != nil && (m.lacks(w) || time.Since(w.sent) < settleTime)
+	return w != nil && !w.aborted && (m.lacks(w) || time.Since(w.sent) < settleTime)
 }
 
 // lacks reports whether the peer lacks bytes of a finished stream, as far as this end can know. The caller holds mu.
@@ -170,7 +186,7 @@ func (c *connection) unread() (count int) {
 	c.meter.mu.Lock()
 	defer c.meter.mu.Unlock()
 	for _, w := range c.meter.written {
-		if c.pool == "" && c.meter.lacks(w) {
+		if c.pool == "" && c.meter.lacks(w) && (!w.aborted || time.Since(w.sent) < lingerFor) {
 			count++
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/meshtest"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 )
 
 // trickle writes small frames until that fails.
@@ -162,11 +163,7 @@ func TestANodeThatStopsWaitsForNoWordThatWillNotCome(t *testing.T) {
 			_, err := near.Write(make([]byte, 10_000))
 			must(t, errors.Join(err, near.Close()))
 			if time.Sleep(3 * time.Second); earlierRelease {
-				_ = b.config.Do(func() { b.mesh.Suspend(flushWait) })
-				m := near.connection.meter
-				m.mu.Lock()
-				m.peerTells = false
-				m.mu.Unlock()
+				asEarlierRelease(b, near)
 			} else {
 				_, err = io.CopyN(io.Discard, far, 10_000) // but not the end
 				must(t, err)
@@ -177,4 +174,109 @@ func TestANodeThatStopsWaitsForNoWordThatWillNotCome(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAReaderThatHasAllGetsItsEndThoughTheWriterHasStopped(t *testing.T) {
+	for name, c := range map[string]struct {
+		end   func(*Stream)
+		read  int64
+		whole bool
+	}{
+		"closed":      {func(s *Stream) { s.Close() }, 10_000, true},
+		"partly read": {func(s *Stream) { s.Close() }, 5_000, false},
+		"open":        {func(*Stream) {}, 10_000, false},
+		"aborted":     {func(s *Stream) { _ = s.CloseWrite(); time.Sleep(time.Millisecond); s.Abort(nil) }, 10_000, false},
+	} {
+		pair(t, func(t *testing.T, a, b *node) {
+			near, far := a.connect(t, b, "sink")
+			_, err := near.Write(make([]byte, 10_000))
+			must(t, err)
+			_, err = io.CopyN(io.Discard, far, c.read)
+			must(t, err)
+			c.end(near)
+			time.Sleep(time.Second)
+			must(t, a.Close())
+			time.Sleep(time.Second)
+			if _, err := io.ReadAll(far); (err == nil) != c.whole {
+				t.Errorf("the stream that was %s ends with %v", name, err)
+			}
+		})
+	}
+}
+
+func TestANodeThatStopsCountsAnAbortOfWhichTheWriterHasNotHeard(t *testing.T) {
+	for name, c := range map[string]struct {
+		end    func(near, far *Stream)
+		unread int
+	}{
+		"closed early":       {func(near, far *Stream) { near.Close(); far.Close() }, 0},
+		"aborted":            {func(near, far *Stream) { near.Close(); time.Sleep(time.Second); far.Abort(nil) }, 1},
+		"the caller gave up": {func(near, far *Stream) { _, _ = far.Write(make([]byte, 100)); far.Close(); near.Abort(nil) }, 0},
+		"aborted first":      {func(_, far *Stream) { far.Abort(nil); time.Sleep(time.Second) }, 1},
+		"read, then aborted": {func(_, far *Stream) { _, _ = io.CopyN(io.Discard, far, 10_000); far.Abort(nil) }, 0},
+		"told by a Read":     {func(near, far *Stream) { _ = near.CloseWrite(); far.Abort(ErrPeerBusy); _, _ = io.ReadAll(near) }, 0},
+		"told by a Write":    {func(near, far *Stream) { far.Abort(nil); _ = trickle(near) }, 0},
+	} {
+		for _, later := range []int{0, 2 * maxListed} {
+			pair(t, func(t *testing.T, a, b *node) {
+				near, far := a.connect(t, b, "sink")
+				_, err := near.Write(make([]byte, 10_000))
+				must(t, err)
+				c.end(near, far.(*Stream))
+				must(t, near.Close())
+				for range later {
+					near, far := a.connect(t, b, "sink")
+					far.(*Stream).Abort(nil)
+					must(t, near.Close())
+				}
+				time.Sleep(2 * settleTime)
+				began := time.Now()
+				if unread := a.Flush() + b.Flush(); unread != c.unread || time.Since(began) > 5*meshtest.OneWay {
+					t.Errorf("%s, and %d streams later: Flush gave %d after %v", name, later, unread, time.Since(began))
+				}
+			})
+		}
+	}
+}
+
+func TestAStreamThatWasNeverAcceptedCountsAsUnread(t *testing.T) {
+	pair(t, func(t *testing.T, a, b *node) {
+		l, err := b.Listen("sink")
+		must(t, err)
+		near, err := a.Dial(t.Context(), b.config.Self, "sink")
+		must(t, err)
+		_, err = near.Write(make([]byte, 10_000))
+		must(t, errors.Join(err, near.Close(), l.Close()))
+		time.Sleep(time.Second)
+		must(t, b.Close())
+		if time.Sleep(time.Second); a.Flush() != 1 {
+			t.Error("it counts as read")
+		}
+	})
+}
+
+func TestAStopCutsOffNoSlowReaderOfAnEarlierReleaseInSilence(t *testing.T) {
+	knownbug.Expect(t, "Flush counted nothing")
+	pair(t, func(t *testing.T, a, b *node) {
+		near, far := a.connect(t, b, "sink")
+		_, err := near.Write(make([]byte, 10_000))
+		must(t, errors.Join(err, near.Close()))
+		time.Sleep(3 * time.Second)
+		asEarlierRelease(b, near)
+		unread := a.Flush()
+		must(t, a.Close())
+		time.Sleep(2 * idleLimit)
+		if _, err := io.ReadAll(far); err != nil && unread == 0 {
+			t.Errorf("Flush counted nothing, and the reader got %v", err)
+		}
+	})
+}
+
+// asEarlierRelease makes a stream's peer one that has not said how far it has read, and will not during a Flush.
+func asEarlierRelease(peer *node, s *Stream) {
+	_ = peer.config.Do(func() { peer.mesh.Suspend(flushWait) })
+	m := s.connection.meter
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.peerTells = false
 }

@@ -110,6 +110,9 @@ func (s *Stream) Read(b []byte) (int, error) {
 		return 0, err
 	}
 	n, err := s.stream.Read(b)
+	if errors.Is(err, net.ErrClosed) && s.connection.meter.atEnd(s.stream.StreamID(), n) {
+		err = io.EOF
+	}
 	return n, s.account(n, err)
 }
 
@@ -121,7 +124,15 @@ func (s *Stream) account(n int, err error) error {
 		c.probeSoon()
 		c.host.mu.Unlock()
 	}
-	return c.explain(err)
+	return s.explain(err)
+}
+
+// explain is the connection's. Once the application hears that the peer has given the stream up, Flush has nothing to add.
+func (s *Stream) explain(err error) error {
+	if reset, ok := errors.AsType[*quic.StreamError](err); ok && reset.Remote {
+		s.connection.meter.finished(s.stream.StreamID(), 0)
+	}
+	return s.connection.explain(err)
 }
 
 func (s *Stream) Write(b []byte) (n int, err error) {
@@ -139,7 +150,7 @@ func (s *Stream) Write(b []byte) (n int, err error) {
 	if err != nil && s.finished.Load() {
 		return n, errClosedHere
 	}
-	return n, s.connection.explain(err)
+	return n, s.explain(err)
 }
 
 // awaitRoom waits until the peer has memory for more, or a write would fail.
@@ -183,7 +194,7 @@ func (s *Stream) Close() error {
 		s.closed.Store(true)
 		s.stream.CancelRead(codeClosed)
 		_ = s.CloseWrite()
-		s.release()
+		s.release(false)
 	})
 	return nil
 }
@@ -202,15 +213,15 @@ func (s *Stream) Abort(cause error) {
 		s.connection.meter.finished(s.stream.StreamID(), 0)
 		s.stream.CancelWrite(code)
 		s.stream.CancelRead(code)
-		s.release()
+		s.release(true)
 	})
 }
 
-func (s *Stream) release() {
-	s.connection.meter.closed(s.stream)
+func (s *Stream) release(aborted bool) {
+	s.connection.meter.closed(s.stream, aborted)
 	s.connection.host.mu.Lock()
 	defer s.connection.host.mu.Unlock()
-	if s.connection.streams--; s.connection.streams == 0 {
+	if s.connection.streams--; s.connection.streams == 0 || aborted {
 		s.connection.probeSoon()
 	}
 }

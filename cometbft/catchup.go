@@ -65,13 +65,16 @@ func (s *stopwatch) still(rs *cstypes.RoundState) time.Duration {
 
 var errCutShort = errors.New("the answer has stopped moving consensus on")
 
+// favourStreams is a variable so that a test can see the calls.
+var favourStreams = (*larkcast.Node).FavourStreams
+
 func (n *Node) keepUp() error {
 	var watch stopwatch
 	var asked progress // where consensus stood at the last request
 	patience := answerPatience
-	n.lark.FavourStreams(true) // block sync and state sync must outrun the chain
+	favourStreams(n.lark, true) // block sync and state sync must outrun the chain
 	n.awaitSync()
-	n.lark.FavourStreams(false)
+	favourStreams(n.lark, false)
 	for pause(n.ctx, pollPause) {
 		rs := n.consensus.GetRoundState()
 		if hasLeftCommit(rs) {

@@ -21,6 +21,7 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/cometbft"
 	"github.com/larkcast/larkcast/cometbft/internal/testnet"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -209,4 +210,36 @@ func TestANodeThatSyncsMakesPeersOfItsServers(t *testing.T) {
 	s.RPCServers = []string{c.nodes[0].Key.String(), c.nodes[1].Key.String()}
 	c.start(2)
 	c.await(2, 1, nil)
+}
+
+func TestStreamsAreFavouredJustWhileANodeSyncs(t *testing.T) {
+	e := embed(t, 2, 2)
+	node := e.run()
+	told := func(want bool) func() bool {
+		return func() bool { on, _ := favoured.Load(node.Larkcast()); return on == want }
+	}
+	nodetest.Until(t, "a node that waits for a peer to sync from favours streams", told(true))
+	e.start(1)
+	nodetest.Until(t, "that ends", told(false))
+	if node.Comet().ConsensusReactor().WaitSync() {
+		t.Error("it has ended before the sync")
+	}
+}
+
+func TestAValidatorWithAWrongClockSignsTheCommits(t *testing.T) {
+	knownbug.Expect(t, "lacks the validator")
+	c := newChain(t, 4, 0)
+	skewed := c.nodes[3].Validator
+	must(t, os.WriteFile(filepath.Join(filepath.Dir(c.nodes[3].NetworkFile), skewedFile), skewed.PubKey.Bytes(), 0o600))
+	c.start(0, 1, 2, 3)
+	for i := range c.nodes {
+		_, err := c.nodes[i].Await(c.ctx, 3, nil)
+		must(t, err)
+	}
+	for range 20 {
+		commit := c.await(0, 1, nil)
+		if !slices.ContainsFunc(commit.LastSigners, func(a types.Address) bool { return slices.Equal(a, skewed.Address) }) {
+			t.Fatalf("the commit in block %d lacks the validator", commit.Height)
+		}
+	}
 }

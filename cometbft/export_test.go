@@ -20,6 +20,7 @@ func CountPositions(t *testing.T, node *larkcast.Node) int {
 
 var (
 	StartLarkcast = &startLarkcast
+	FavourStreams = &favourStreams
 	WriteMessage  = writeMessage
 	EncodeVote    = encodeVote
 	Take          = (*Node).take
@@ -43,6 +44,6 @@ func (n *Node) Swap() { n.peers.refill(true) }
 
 const (
 	CatchUpService, PeerService, LightService = catchUpService, peerService, lightService
-	HeightsKnownAfter                         = heightsKnownAfter
+	PostField                                 = postField
 	PositionsFile                             = positionsFile
 )

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,6 +29,25 @@ const forgetfulFile = "forgetful"
 // With unsplitFile there, it cannot broadcast a proposal that is larger than a block.
 const unsplitFile = "unsplit"
 
+// With skewedFile there, votes pass neither to nor from the validator whose key it has, as if its clock were over 5 s off.
+const skewedFile = "skewed"
+
+// favoured has what each Larkcast node of this process was last told by FavourStreams.
+var favoured sync.Map
+
+func skew(c *larkcast.Config, validator larkcast.Key) {
+	judge, own := c.Judges.Votes, ed25519.PublicKey(validator[:]).Equal(c.Signers[0].Public())
+	c.Judges.Votes = func(ctx context.Context, votes []larkcast.Vote) ([]larkcast.Verdict, error) {
+		verdicts, err := judge(ctx, votes)
+		for i, v := range votes {
+			if (v.Voter == validator) != own {
+				verdicts[i] = larkcast.NotYet
+			}
+		}
+		return verdicts, err
+	}
+}
+
 type forgetful struct{ machine.Real }
 
 func (forgetful) OpenStore(disk store.FS, o store.Options) (*store.Store, error) {
@@ -37,7 +57,12 @@ func (forgetful) OpenStore(disk store.FS, o store.Options) (*store.Store, error)
 }
 
 func TestMain(m *testing.M) {
+	favour := *cometbft.FavourStreams
+	*cometbft.FavourStreams = func(node *larkcast.Node, on bool) { favour(node, on); favoured.Store(node, on) }
 	*cometbft.StartLarkcast = func(ctx context.Context, c larkcast.Config) (*larkcast.Node, error) {
+		if key, err := os.ReadFile(filepath.Join(filepath.Dir(c.NetworkFile), skewedFile)); err == nil {
+			skew(&c, larkcast.Key(key))
+		}
 		if _, err := os.Stat(filepath.Join(filepath.Dir(c.NetworkFile), unsplitFile)); err == nil {
 			cometbft.SplitNoProposal()
 		}

@@ -5,13 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
-
-	"github.com/cometbft/cometbft/blocksync"
-	"github.com/cometbft/cometbft/libs/log"
-	"github.com/cometbft/cometbft/mempool"
-	"github.com/cometbft/cometbft/p2p/conn"
-	mempoolpb "github.com/cometbft/cometbft/proto/tendermint/mempool"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/cometbft"
@@ -101,29 +94,14 @@ func TestAPeerThatLagsBringsNoFailedTransactionBack(t *testing.T) {
 	c.submit(0, "validator/nobody=1")
 	nodetest.Until(t, "it is committed", func() bool { return len(c.committed(0)) > 0 })
 	c.await(0, 2, nil)
-	time.Sleep(cometbft.HeightsKnownAfter + 2*time.Second)
 	c.sendAgain(lagging, "validator/nobody")
 }
 
-// sendAgain has a peer that tells of no block send a committed transaction to node 0, and then a new one.
+// sendAgain has a peer pass on to node 0 two transactions from the topic: a committed one, and then a new one.
 func (c *chain) sendAgain(lagging *larkcast.Node, first string) {
-	t := c.t
-	var stream larkcast.PeerConn
-	nodetest.Until(t, "the node takes peers", func() bool {
-		var err error
-		stream, err = lagging.Dial(c.ctx, c.nodes[0].Key, cometbft.PeerService)
-		return err == nil
-	})
-	channels := []*conn.ChannelDescriptor{{ID: mempool.MempoolChannel, Priority: 1}, {ID: blocksync.BlocksyncChannel, Priority: 1}}
-	peer := conn.NewMConnection(stream, channels, func(byte, []byte) {}, nil)
-	peer.SetLogger(log.NewNopLogger())
-	must(t, peer.Start())
-	defer func() { _ = peer.Stop() }() // it may have stopped itself
-	for _, tx := range []string{first + "=1", "second=2"} {
-		data, err := (&mempoolpb.Txs{Txs: [][]byte{[]byte(tx)}}).Wrap().(*mempoolpb.Message).Marshal()
-		must(t, err)
-		peer.Send(mempool.MempoolChannel, data)
-	}
+	t, peer := c.t, c.gossiper(lagging)
+	peer.send(cometbft.PostField, first+"=1")
+	peer.send(cometbft.PostField, "second=2")
 	c.awaitValue(0, "second", "2")
 	if got := c.committed(0); !slices.Equal(got, []string{first, "second"}) {
 		t.Errorf("the chain has %v", got)

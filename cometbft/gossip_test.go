@@ -1,0 +1,133 @@
+package cometbft_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cometbft/cometbft/blocksync"
+	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/conn"
+	blocksyncpb "github.com/cometbft/cometbft/proto/tendermint/blocksync"
+	mempoolpb "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	"github.com/cosmos/gogoproto/proto"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/cometbft"
+	"github.com/larkcast/larkcast/cometbft/internal/testnet"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+// gossiper is a peer of node 0 for which the test speaks.
+type gossiper struct {
+	*chain
+	key      larkcast.Key
+	channels *conn.MConnection
+	got      chan string // each transaction, after the field of a post if it has that
+}
+
+func (c *chain) gossiper(node *larkcast.Node) *gossiper {
+	var stream larkcast.PeerConn
+	nodetest.Until(c.t, "the node takes peers", func() bool {
+		var err error
+		stream, err = node.Dial(c.ctx, c.nodes[0].Key, cometbft.PeerService)
+		return err == nil
+	})
+	g := &gossiper{chain: c, key: node.Key(), got: make(chan string, 100)}
+	channels := []*conn.ChannelDescriptor{{ID: mempool.MempoolChannel, Priority: 1}, {ID: blocksync.BlocksyncChannel, Priority: 1}}
+	g.channels = conn.NewMConnection(stream, channels, func(channel byte, data []byte) {
+		if m := new(mempoolpb.Message); channel == mempool.MempoolChannel && m.Unmarshal(data) == nil {
+			rest := bytes.TrimPrefix(data, []byte(cometbft.PostField))
+			g.got <- string(data[:len(data)-len(rest)]) + string(m.GetTxs().Txs[0])
+		}
+	}, nil)
+	g.channels.SetLogger(log.NewNopLogger())
+	must(c.t, g.channels.Start())
+	c.t.Cleanup(func() { _ = g.channels.Stop() }) // it may have stopped itself
+	return g
+}
+
+func (g *gossiper) write(channel byte, prefix string, m p2p.Wrapper) {
+	data, err := proto.Marshal(m.Wrap())
+	must(g.t, err)
+	g.channels.Send(channel, append([]byte(prefix), data...))
+}
+
+func (g *gossiper) send(prefix, tx string) {
+	g.write(mempool.MempoolChannel, prefix, &mempoolpb.Txs{Txs: [][]byte{[]byte(tx)}})
+}
+
+// tell returns once the node knows the peer's height.
+func (g *gossiper) tell(node *cometbft.Node, height int64) {
+	g.write(blocksync.BlocksyncChannel, "", &blocksyncpb.StatusResponse{Height: height})
+	nodetest.Until(g.t, "the node knows the height", func() bool {
+		return slices.ContainsFunc(node.Comet().Switch().Peers().List(), func(p p2p.Peer) bool {
+			return p.RemoteAddr() == larkcast.PeerAddr(g.key) && p.(mempool.PeerState).GetHeight() == height
+		})
+	})
+}
+
+func (g *gossiper) expect(txs ...string) {
+	g.t.Helper()
+	for _, want := range txs {
+		nodetest.Until(g.t, "the peer gets "+want, func() bool { return len(g.got) > 0 })
+		if got := <-g.got; got != want {
+			g.t.Fatalf("the peer got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestAFailedTransactionCanBeSentAgainThroughAPeerThatLags(t *testing.T) {
+	c := planChain(t, 2, testnet.Plan{Validators: 1})
+	c.nodes[0].Comet.Storage.DiscardABCIResponses = true
+	c.start(0)
+	c.await(0, 1, nil)
+	lagging := c.plain(1)
+	c.submit(0, "validator/nobody=1")
+	nodetest.Until(t, "it is committed", func() bool { return len(c.committed(0)) > 0 })
+	must(t, c.nodes.Stop())
+	c.start(0)
+	c.await(0, 1, nil)
+	peer := c.gossiper(lagging)
+	peer.send("", "validator/nobody=1")
+	peer.send("", "last=2")
+	c.awaitValue(0, "last", "2")
+	if got := strings.Join(c.committed(0), " "); got != "validator/nobody validator/nobody last" {
+		t.Errorf("the chain has %v", got)
+	}
+}
+
+func TestPeersAreToldWhichTransactionsCameByTheTopic(t *testing.T) {
+	e, node, _ := oneOfFour(t)
+	from, to := e.gossiper(e.startPlain(1)), e.gossiper(e.startPlain(2))
+	to.tell(node, 1)
+	_, err := cometbft.JudgeTransactions(node, e.ctx, []larkcast.Message{{Data: []byte("posted")}})
+	must(t, err)
+	must(t, node.Comet().Mempool().CheckTx([]byte("own"), nil, mempool.TxInfo{}))
+	from.send(cometbft.PostField, "relayed")
+	from.send("", "plain")
+	to.expect(cometbft.PostField+"posted", "own", cometbft.PostField+"relayed", "plain")
+}
+
+func TestANodeThatLagsOffersItsMempoolToAFurtherPeerOnlyOnceItIsLevel(t *testing.T) {
+	e, node, _ := oneOfFour(t)
+	submit := func(tx string) { must(t, node.Comet().Mempool().CheckTx([]byte(tx), nil, mempool.TxInfo{})) }
+	submit("early")
+	first := e.gossiper(e.startPlain(1))
+	first.tell(node, 100)
+	first.expect("early")
+
+	further := e.gossiper(e.startPlain(2))
+	further.tell(node, 100)
+	submit("late")
+	further.expect("late")
+	further.tell(node, 1)
+	further.expect("early", "late")
+
+	level := e.gossiper(e.startPlain(3))
+	level.tell(node, 1)
+	level.expect("early", "late")
+}

@@ -16,7 +16,8 @@ The topic's judge first reads the blocks that were stored since its last call, a
 The case then had 6 repeats, all within two heights. Those come from CometBFT's mempool reactor: its own layer had 7.
 
 Another tester showed that a node which returns from a pause passes failed transactions on before it knows that it lags: 11 came again, some 20 heights later. CometBFT's own layer had 75.
-So a node now refuses one from a peer that is still below its block 3 s after the commit. Two runs then had none and 2, which were three heights late.
+So a node refused one from a peer that was still below its block 3 s after the commit. Two runs then had none and 2, which were three heights late.
+That rule [lost transactions](resent-transaction-is-dropped.md), and [a mark on posts](../cometbft-repeats.md) has replaced it.
 
 ## Test
 

@@ -13,6 +13,7 @@ Two validators restarted close together, and 122 of 1,895 posts were committed t
 ## Fix
 
 A start loads the last two minutes of transactions before it has a peer, and holds them against peers too. Those that failed in their block may come again, as in CometBFT.
+Since [a later fix](resent-transaction-is-dropped.md), they are held only against what a peer marks as a post.
 
 ## Test
 

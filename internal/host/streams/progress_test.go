@@ -217,7 +217,7 @@ func TestANodeThatStopsCountsAnAbortOfWhichTheWriterHasNotHeard(t *testing.T) {
 		"told by a Read":     {func(near, far *Stream) { _ = near.CloseWrite(); far.Abort(ErrPeerBusy); _, _ = io.ReadAll(near) }, 0},
 		"told by a Write":    {func(near, far *Stream) { far.Abort(nil); _ = trickle(near) }, 0},
 	} {
-		for _, later := range []int{0, 2 * maxListed} {
+		for _, later := range []int{0, maxAborted + 1} {
 			pair(t, func(t *testing.T, a, b *node) {
 				near, far := a.connect(t, b, "sink")
 				_, err := near.Write(make([]byte, 10_000))

@@ -87,7 +87,7 @@ So the check stops him only if it also refuses the only copy of a confirmed bloc
 **The eighth for late blocks.** Reserving it was built. The only producer then saves 53 blocks of 60 at all times, where today it saves 53 only after late blocks have filled the pool. `TestLateBlocksTakeNothingFromTheOnlyProducer` still fails.
 
 **Late blocks that larger pools have confirmed.** Nodes give receipts for what they take into their pools. So with one slow replica, a removed key can have more confirmed than a smaller node's pool holds. That is also just what a thief with one accomplice does, whom the pool is there to bound.
-Left to try: no receipt for a late block. Expected failure: `TestLateBlocksThatLargerPoolsHaveConfirmedReachASmallNode`.
+Giving no receipt for a late block was built, and ends this loss. But a publish that comes 200 ms after the others have removed its key then stays pending for good, though its block spreads. That is an ordinary handover, so it was not kept. Expected failure: `TestLateBlocksThatLargerPoolsHaveConfirmedReachASmallNode`.
 
 ## Costs
 

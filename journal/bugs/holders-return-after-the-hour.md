@@ -8,7 +8,7 @@ After the hour only most peers could extend the history.
 
 **Fix.** One juror that has removed the key is a witness for blocks and siblings that were published within an hour of when the node learned of the removal. The first such block opens a hearing of one hour. The store keeps it, and there is no second.
 
-**Tests.** `TestABlockWhoseHoldersAreStoppedForLongAfterItsKeysRemovalSpreads`, `TestASiblingWhoseHoldersAreStoppedForLongAfterItsKeysRemovalSpreads`, `TestAMinoritysBlockSpreadsThoughMostNodesWereStoppedAcrossItsKeysRemoval`.
+**Tests.** `TestABlockWhoseHoldersAreStoppedForLongAfterItsKeysRemovalSpreads`, `TestASiblingWhoseHoldersAreStoppedForLongAfterItsKeysRemovalSpreads`, `TestAMinoritysBlockSpreadsThoughMostNodesWereStoppedAcrossItsKeysRemoval`. On real processes, five nodes took the blocks of one holder that had been down for three hours, and refused them without the fix.
 
 **Cost.** A juror that lies about ages can use the hearing to extend the key. [No fix avoids that](../changes-of-producers.md#the-guards-that-stranded-honest-blocks). `TestAnOldPeerThatLiesAboutAgesCannotExtendARemovedKeyAfterItsHour` is expected to fail.
 

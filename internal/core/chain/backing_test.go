@@ -185,17 +185,39 @@ func TestAJoinerMeasuresOnlyTheBlocksInsideTheWindow(t *testing.T) {
 	})
 }
 
+// asStandby is an alter that says that the node can sign with the only key.
+func asStandby(m wire.Message) wire.Message {
+	if heads, ok := m.(*wire.Heads); ok && len(heads.Heads) > 0 {
+		heads.Heads[0].Signs = true
+	}
+	return m
+}
+
+func TestJoinersGetARetiredKeysSiblingThoughAReplicaIsAStandby(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 12, 1)
+	w.network.Confirmations, w.nodes[1].alter = 2, asStandby
+	for _, n := range w.nodes[:3] {
+		n.start()
+	}
+	w.ready(w.nodes[:3]...)
+	first := w.nodes[0].publish(100)
+	last := w.confirm(w.nodes[0].submit(chain.Request{Body: w.body(100), Seq: 1, Replace: true}))
+	w.setNetwork(w.nodes[:3], retiringAt(last))
+	for _, n := range w.nodes[3:] {
+		n.start()
+	}
+	if w.run(time.Minute); !w.nodes[11].holds(first, last) {
+		t.Error("a joiner lacks a confirmed version")
+	}
+}
+
 func TestLateBlocksSpreadThoughAReplicaIsAStandbyOrHasMoreRoom(t *testing.T) {
 	t.Parallel()
 	for _, standby := range []bool{false, true} {
 		w := tightWorld(t, 7, 1)
 		if standby {
-			w.nodes[1].alter = func(m wire.Message) wire.Message {
-				if heads, ok := m.(*wire.Heads); ok && len(heads.Heads) > 0 {
-					heads.Heads[0].Signs = true
-				}
-				return m
-			}
+			w.nodes[1].alter = asStandby
 		} else {
 			w.nodes[1].disk.SetCapacity(2 * tightDisk)
 		}

@@ -18,10 +18,10 @@ const maxAttested = 256
 
 // attested is another version of a number that is held, and the peers that have listed it.
 type attested struct {
-	ref      block.Ref
-	holders  []ident.Key
-	until    env.Time // one of them counts as a witness until then, if it is not zero
-	replicas int      // how many do not sign with the key
+	ref     block.Ref
+	holders []ident.Key
+	until   env.Time // one of them counts as a witness until then, if it is not zero
+	signer  bool     // one of them signs with the key, and so may have published it
 }
 
 // hearWitnesses raises the end of a former producer's history to the most that a witness holds.
@@ -89,7 +89,7 @@ func (es *Endings) Attest(l *logs.Log, from *peer.Peer, h *block.Header) {
 	}
 	if !slices.Contains(sibling.holders, from.Key) && !es.Witnessed(l, h) {
 		sibling.holders = append(sibling.holders, from.Key)
-		sibling.replicas += local.One(!cl.FromSigner(l))
+		sibling.signer = sibling.signer || cl.FromSigner(l)
 		es.askAllContacts()
 	}
 }
@@ -114,7 +114,7 @@ func (es *Endings) Witnessed(l *logs.Log, h *block.Header) bool {
 	if now < max(sibling.until, closed.deadline) || es.node.Table.BehindSentries() {
 		return now < sibling.until
 	}
-	if es.joins(l) && h.Seq >= l.Base && sibling.replicas >= max(1, es.node.Network.Confirmations) {
+	if es.joins(l) && h.Seq >= l.Base && len(sibling.holders)-local.One(sibling.signer) >= max(1, es.node.Network.Confirmations) {
 		return true
 	}
 	contacts := es.node.Contacts()

@@ -29,3 +29,9 @@ A node that nobody calls still cannot tell, and signs. While its peers retain th
 
 A reviewer (a model) found no way to keep the number from repeating. Stranding is a chosen bound, not a necessity: peers could take a few old numbers for each key.
 The note lasts only while the block is in the window, so an operator without the alert can miss it. The second trigger, a lost disk, had no test, and is now a case of the same one.
+
+## A first node with no bootstrap list
+
+Its peers may list it all the same, so it now listens for 3 s too. The second case of `TestANodeThatIsRestoredFromBeforeItsFirstPeerWaitsForCallers` failed before. Each restart of such a node takes 3 s until it has had a peer.
+
+**Open:** `TestARestoredFirstNodeThatNobodyCallsIsNotReady` is expected to fail. A snapshot of the disk, restored while the peers are cut off, gives the node the same bytes and the same silence as a plain restart of a network of one. That must get ready by itself.

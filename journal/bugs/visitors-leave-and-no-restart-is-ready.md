@@ -47,3 +47,8 @@ The cost is that a standby which nobody has seen, and which is cut off with visi
 
 The tester's script still failed about one run in three. A node took note of the end of its start only at its next tick, and counted all who had come by then as members.
 It now counts its members as the start ends. `TestNodesThatComeJustAfterAStartAreVisitors` failed before.
+
+## A producer that had just been cut off
+
+An independent tester (a model) suspected a fault in the rule for long stays, which only the test below has shown. A visitor became a producer, and was cut off with the other visitors. Until it was found silent, jurors took it to be on their side, and a restart among them got ready.
+A juror must now have just heard it. `TestAVisitorThatHasBecomeAProducerIsMissedAsSoonAsItIsCutOff` failed before.

@@ -154,19 +154,21 @@ func TestTheOnlyBootstrapNodeNeedsThePeerThatItRemembersWithNoConfirmationsToo(t
 // Its folder is that of a network of one.
 func TestANodeThatIsRestoredFromBeforeItsFirstPeerWaitsForCallers(t *testing.T) {
 	t.Parallel()
-	w := idleWorld(t, 2, 1)
-	w.network.Confirmations = 0
-	w.seedListed, w.forgetful = true, true
-	first, peer := w.nodes[0], w.nodes[1]
-	first.timeToReady(nil)
-	backup := first.disk.Clone()
-	peer.timeToReady(nil)
-	h := first.publish(100)
-	w.spread(h)
-	w.isolate(first.index)
-	w.clock.After(2*time.Second, func() { w.isolate() }) // its peer calls again
-	first.timeToReady(backup)
-	if !first.holds(h) {
-		t.Error("it is ready without its block")
+	for _, listed := range []bool{true, false} {
+		w := idleWorld(t, 2, 1)
+		w.network.Confirmations = 0
+		w.seedListed, w.forgetful = listed, true
+		first, peer := w.nodes[0], w.nodes[1]
+		first.timeToReady(nil)
+		backup := first.disk.Clone()
+		peer.timeToReady(nil)
+		h := first.publish(100)
+		w.spread(h)
+		w.isolate(first.index)
+		w.clock.After(2*time.Second, func() { w.isolate() }) // its peer calls again
+		first.timeToReady(backup)
+		if !first.holds(h) {
+			t.Errorf("it is ready without its block; its own list names it: %v", listed)
+		}
 	}
 }

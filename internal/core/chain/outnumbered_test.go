@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 )
 
@@ -134,6 +136,26 @@ func TestLatecomersThatAreCutOffWithASignerAreNoVisitors(t *testing.T) {
 	w.run(time.Minute)
 	early[0].restart(nil)
 	early[0].stays(false, 3*time.Minute)
+}
+
+func TestAVisitorThatHasBecomeAProducerIsMissedAsSoonAsItIsCutOff(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 11, 1)
+	for _, group := range [][]*node{w.nodes[:4], w.nodes[4:]} {
+		for _, n := range group {
+			n.start()
+		}
+		w.ready(group...)
+		w.run(15 * time.Second)
+	}
+	both := network.New("test", 3, []ident.Key{w.nodes[0].key, w.nodes[4].key}, nil)
+	w.network = both
+	w.isolate(0, 1, 2, 3) // before the new producer has asked where its key stands
+	for _, n := range w.nodes {
+		n.turn(func() { n.SetNetwork(both) })
+	}
+	w.nodes[3].restart(nil)
+	w.nodes[3].stays(false, 2*time.Minute)
 }
 
 // withVisitors has five members and six visitors, and a producer that no contact of theirs shows: it is behind the given sentry.

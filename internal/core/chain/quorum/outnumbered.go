@@ -147,7 +147,7 @@ func (mem *Memory) lostMost(heardBefore env.Time, withNAT bool) bool {
 	self := local.One(withNAT || mem.node.Table.Dialable(nil))
 	for i, first := range silent {
 		lost, left := countUpTo(silent, first+suddenly)-i, self+countUpTo(present, first)
-		if lost > left && (anyNear(members, first) || !mem.producersStayed(first)) {
+		if lost > left && (anyNear(members, first) || !mem.producersStayed(first, heardBefore)) {
 			return true
 		}
 	}
@@ -155,9 +155,9 @@ func (mem *Memory) lostMost(heardBefore env.Time, withNAT bool) bool {
 }
 
 // producersStayed reports whether each producer is on this side of a loss: its key is a present node's own, or it has published since.
-func (mem *Memory) producersStayed(loss env.Time) bool {
+func (mem *Memory) producersStayed(loss, heardBefore env.Time) bool {
 	return !slices.ContainsFunc(mem.node.Network.Producers, func(key ident.Key) bool {
-		if c := mem.contacts[key]; key == mem.node.Self || c != nil && c.peer != nil {
+		if c := mem.contacts[key]; key == mem.node.Self || c != nil && c.peer != nil && c.peer.Heard >= heardBefore {
 			return false
 		}
 		latest := mem.node.Store.Latest(key)

@@ -247,7 +247,7 @@ func (tr *Tracker) awaitsCallers() bool {
 		return false
 	case len(tr.memory.Bootstrap()) == 0 || tr.start.keptStore && tr.memory.NoOtherBootstrap():
 		// With no caller at all it may be a network of one. But a store can be from before the first peer.
-		listens := len(tr.memory.Bootstrap()) > 0 && tr.node.Now()-tr.start.since < firstCall
+		listens := tr.start.keptStore && tr.node.Now()-tr.start.since < firstCall
 		return listens || len(tr.heads.Rows()) > 0
 	}
 	return tr.memory.IsBootstrapNode() || tr.memory.ReadySubnets(tr.counts) < tr.memory.ReadyNeeded()

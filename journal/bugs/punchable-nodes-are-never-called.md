@@ -27,3 +27,6 @@ In a small network a deserted node sends its two Hellos a round to up to eight m
 [One related fault](joiners-whose-only-peer-dies.md) has since been fixed. Another is open, and its test is expected to fail.
 
 `TestTwoNodesThatArePartedFromALargeNetworkFindEachOther`: neither has the other's address. Every node would have to know all.
+
+A node can call only an address that it has, and nobody is left to introduce the two. Any pair may be the one that is parted, so in each pair one must know the other.
+Among 10,000 nodes that is 5,000 addresses each on average, kept current through churn. A deserted node would call them all, and anybody can name an address to it. That would make each outage a flood, so it was not built.

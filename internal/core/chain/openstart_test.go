@@ -100,3 +100,16 @@ func TestAPartitionThatBeginsAsAStartEndsKeepsTheNodeUnready(t *testing.T) {
 		t.Error("it is ready without the block")
 	}
 }
+
+// The four get the same datagrams as in TestACutOffMinorityMakesNoNodeReady.
+func TestARestartNeedsNoOperatorAfterMostNodesHaveDied(t *testing.T) {
+	knownbug.Expect(t, "it needs its operator")
+	w, _, n := tenWithStandby(t)
+	for _, dead := range w.nodes[:6] {
+		dead.kill()
+	}
+	w.run(20 * time.Second)
+	if n.restart(nil); !w.clock.RunUntil(time.Minute, n.Ready) {
+		t.Error("it needs its operator")
+	}
+}

@@ -16,7 +16,7 @@ A peer that has not been heard since it failed gets the least odds, so others ar
 
 ## Test
 
-`TestAHolderThatIsSilentSinceItFailedIsNotCountedOnWhileOthersDeliver`. The schedule passed with this fix alone, but still fails in some reruns: its holders die twice in 3 s.
+`TestAHolderThatIsSilentSinceItFailedIsNotCountedOnWhileOthersDeliver`. The schedule passed with this fix alone, but failed again for [another cause](near-dead-holders-go-first.md).
 
 ## Cost
 

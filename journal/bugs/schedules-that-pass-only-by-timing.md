@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | 62000810a, 99300846f | [A lone node was called late](lone-nodes-are-called-late.md). | fixed |
 | 63256f, 99300677f, 5001109f | A link of about 2.5 Mbit/s needs 5 to 6 s for a block. One that waits for the block before it misses its 10 s, and then makes way for the next. | [shortened](slow-link-drops-a-block-near-its-end.md) |
-| 77300033f | A link of 1.7 Mbit/s needs 7.8 s for the block. It waits 1.4 s for the end of another, and its holder dies twice, with most of the others. | open |
+| 77300033f | A link of 1.7 Mbit/s needs 7.8 s for the block. It waits 1.4 s for the end of another, and its holder dies twice, with most of the others. | [fixed](near-dead-holders-go-first.md), with about 1 s to spare |
 | 92000053f | A greedy producer's pushes take half of a link of 3 Mbit/s, and its blocks take turns in the other half. | open |
 | 72000930f | A greedy producer's pushes fill the uplinks of all five nodes, which refuse 400 Pulls of one node in 12 s. | open |
 | 99300774f | The main holder's own downlink is slow, and the Pulls wait in it. The block is 0.2 s late. | open |

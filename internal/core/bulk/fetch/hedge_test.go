@@ -49,3 +49,26 @@ func TestNobodyInsistsOnTheFirstHoldersOfABlockThatWasHeldUp(t *testing.T) {
 		t.Error("it insisted")
 	}
 }
+
+// The near holders have all died. A far one is heard all the time, and may not have announced the block.
+func TestAStuckBlockIsAskedOfAPeerThatIsHeard(t *testing.T) {
+	for _, announced := range []bool{true, false} {
+		r, b := newRig(t, 24), newSample(0, 1, 100_000)
+		n, far, holders := r.nodes[0], r.nodes[1], r.nodes[2:]
+		n.fetcher.Cap, n.peers[far.index].RTT = 2*wire.Mbit, 600*time.Millisecond
+		far.hold(b, 0)
+		r.env.Every(100*time.Millisecond, func() { n.peers[far.index].Heard = r.env.Now() })
+		for _, h := range holders {
+			n.peers[h.index].RTT = 40 * time.Millisecond
+			h.alter = func(wire.Message) wire.Message { return nil }
+		}
+		if announced {
+			holders = r.nodes[1:]
+		}
+		target := n.pushed(b, func(stripe int) bool { return stripe < b.Layout().DataStripes()/2 })
+		for _, h := range holders {
+			target.Offer(n.peers[h.index], r.env)
+		}
+		n.await(1500*time.Millisecond, 1)
+	}
+}

@@ -1,6 +1,6 @@
 # The only holder of a backlog sent the same stripes again and again (partly open)
 
-**Found by** random schedules (171100098f, 171100168f, 3094f and others). A developer (a model) traced them by the holder's messages.
+**Found by** random schedules (171100098f, 3094f and others). A developer (a model) traced them by the holder's messages.
 
 **How it showed.** A producer on 20 Mbit/s came back from a partition with four blocks that nobody else had. They need 2.6 s of its uplink, and took 12.
 

@@ -61,3 +61,20 @@ func TestASlowLinkCarriesAllThatItsNodeIsOwed(t *testing.T) {
 		})
 	}
 }
+
+// The producer has pushed the block to the only relay before anybody can know, and must then send each other node a copy.
+func TestTheMeanHoldsThoughTheOnlyOtherRelayCorruptsTheBlock(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "block sizes on average")
+	s := reference(2, 7*time.Second)
+	s.Blocks.Producers, s.Blocks.ProducerLink = 1, scenario.Names{"cloud"}
+	p := must(plan.New(s))
+	relay := p.Select(func(n *plan.Node) bool { return !n.Producer })
+	p.Nodes[relay[0]].NAT = false
+	for range 4 {
+		node := addJoiner(p, "fibre", 0)
+		p.Nodes[node].HardNAT = true
+	}
+	p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Corrupt, At: 5 * time.Second, For: 5 * time.Second, Nodes: relay})
+	keeps(t, run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}), 4)
+}

@@ -113,3 +113,21 @@ func TestARestartNeedsNoOperatorAfterMostNodesHaveDied(t *testing.T) {
 		t.Error("it needs its operator")
 	}
 }
+
+// journal/rare-failures.md has the fixes that failed.
+func TestANodeThatIsKilledBeforeASlowFirstCheckEndsCountsItself(t *testing.T) {
+	knownbug.Expect(t, "it needs its operator")
+	w := idleWorld(t, 3, 1)
+	n := w.nodes[2]
+	n.untested = true
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.nodes[1].kill()
+	n.kill()
+	n.untested = false
+	if n.restart(nil); !w.clock.RunUntil(time.Minute, n.Ready) {
+		t.Error("it needs its operator")
+	}
+}

@@ -29,7 +29,7 @@ type BlockID struct {
 }
 
 // Lineage is opaque text that says which blocks and siblings of a producer an application has taken. Store it
-// unchanged. It has at most 130 characters without forks, and 1,600 with any number of them.
+// unchanged. It has at most 130 characters without forks or rejected blocks, and 1,600 with any number of them.
 type Lineage = position.Lineage
 
 // These take the place of a lineage for a position that no stream gave with one.

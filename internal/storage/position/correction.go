@@ -5,6 +5,8 @@ import "slices"
 // A correction is an accepted header whose body the node also holds under a rejected one, with another label. The two have
 // one lineage, so a branch does not say which its reader was handed. A correction is therefore owed until the mark names
 // that very header, by its ref in place of its lineage.
+// Another node's judge may have rejected what this one accepts. So up to the last block that a reader was handed as rejected,
+// any new label counts as a correction.
 
 func acceptedFirst(a, b Block) int {
 	switch {
@@ -20,12 +22,23 @@ func corrects(b, other Block) bool {
 	return !b.Rejected && other.Rejected && b.Hash == other.Hash && (b.Label != other.Label || b.Replaces != other.Replaces)
 }
 
-func (v *view) findCorrections() {
+// relabels is corrects without the verdict on the other header. Of two, it holds for the replacement, or else for the greater label.
+func relabels(b, other Block) bool {
+	later := b.Replaces && !other.Replaces || b.Replaces == other.Replaces && b.Label > other.Label
+	return !b.Rejected && b.Hash == other.Hash && b.Label != other.Label && later
+}
+
+func (t *tree) correctedBy(b, other Block) bool {
+	return corrects(b, other) || b.Seq <= t.rejected && relabels(b, other)
+}
+
+func (t *tree) findCorrections(v *view) {
 	for i := range v.blocks {
-		bad := &v.blocks[i]
-		for j := i - 1; bad.Rejected && j >= 0 && v.blocks[j].Seq == bad.Seq; j-- {
-			b := &v.blocks[j]
-			b.corrects = b.corrects || corrects(b.Block, bad.Block)
+		b := &v.blocks[i]
+		for j := i - 1; j >= 0 && v.blocks[j].Seq == b.Seq && v.blocks[j].Hash == b.Hash; j-- {
+			twin := &v.blocks[j]
+			twin.corrects = twin.corrects || t.correctedBy(twin.Block, b.Block)
+			b.corrects = b.corrects || t.correctedBy(b.Block, twin.Block)
 		}
 	}
 }
@@ -40,8 +53,8 @@ func (t *tree) tookCorrected(v *view, b *verdict) bool {
 }
 
 // nameHeader follows a branch's taking of a block, whose number has some versions. A correction gets an end of its own.
-// An accepted replacement becomes one if its rejected twin is fetched later, so the mark remembers it while there is room.
-// It does the same for a block whose ref names another body too.
+// An accepted replacement becomes one if its rejected twin is fetched later, and a new label if a later block is rejected.
+// So the mark remembers those while there is room. It does the same for a block whose ref names another body too.
 func (t *tree) nameHeader(b Block, on *branch, versions []Block) {
 	alike := func(other Block) bool {
 		return other.Hash != b.Hash && (refOf(b.Lineage).half().names(other) || refOf(other.Lineage).half().names(b))
@@ -49,9 +62,14 @@ func (t *tree) nameHeader(b Block, on *branch, versions []Block) {
 	if slices.ContainsFunc(versions, alike) {
 		t.had = putFirst(t.had, Position{b.Producer, b.Seq, b.Hash}.checksum(), maxHad)
 	}
-	if slices.ContainsFunc(versions, func(other Block) bool { return corrects(b, other) }) {
+	if slices.ContainsFunc(versions, func(other Block) bool { return t.correctedBy(b, other) }) {
 		t.branches = append(t.branches, on.upTo(b.Seq, b.Ref()))
-	} else if b.Replaces && !b.Rejected && len(versions) == 1 {
-		t.had = putFirst(t.had, uint32(refOf(b.Ref())), maxHad)
+		return
+	}
+	for _, twin := range versions {
+		relabelled := func(other Block) bool { return relabels(twin, other) }
+		if !b.Rejected && twin.Hash == b.Hash && (twin.Replaces && len(versions) == 1 || slices.ContainsFunc(versions, relabelled)) {
+			t.had = putFirst(t.had, uint32(refOf(twin.Ref())), maxHad)
+		}
 	}
 }

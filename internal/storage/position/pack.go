@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"math"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -117,8 +118,8 @@ func (t *tree) packEnds() string {
 // After a fork the upper halves of the ends follow.
 func (t *tree) packAnchors(ends string) string {
 	numbers, b := anchoredNumbers(t.Seq), make([]byte, 0, 128)
-	uppers := t.uppers(ends)
-	hasTail := t.began > 0 || len(t.settled)+len(t.had)+len(uppers) > 0
+	uppers, had := t.uppers(ends), t.packHad()
+	hasTail := t.began > 0 || len(t.settled)+len(had)+len(uppers) > 0
 	for i, end := range t.branches {
 		own := end.among(numbers)
 		for len(own) > 0 {
@@ -143,8 +144,8 @@ func (t *tree) packAnchors(ends string) string {
 		b = appendUvarints(b, t.began)
 	}
 	ids := t.settled
-	if len(t.had)+len(uppers) > 0 {
-		ids = slices.Concat(ids, []uint32{0}, t.had)
+	if len(had)+len(uppers) > 0 {
+		ids = slices.Concat(ids, []uint32{0}, had)
 	}
 	if len(uppers) > 0 {
 		ids = slices.Concat(ids, []uint32{0}, uppers)
@@ -153,6 +154,27 @@ func (t *tree) packAnchors(ends string) string {
 		b = binary.BigEndian.AppendUint32(b, id)
 	}
 	return string(b[:min(len(b), maxAnchors)])
+}
+
+// beforeRejected comes before the last rejected number, among what a mark has had. An earlier release keeps both there.
+const beforeRejected = 1
+
+func (t *tree) packHad() []uint32 {
+	if t.rejected == 0 {
+		return t.had
+	}
+	return append([]uint32{beforeRejected, uint32(min(t.rejected, math.MaxUint32))}, t.had...)
+}
+
+// unpackHad takes a number that is cut off, or too great for its place, for the greatest.
+func (t *tree) unpackHad(ids []uint32) {
+	if i := slices.Index(ids, beforeRejected); i >= 0 {
+		if t.rejected = MaxSeq; i+1 < len(ids) && ids[i+1] < math.MaxUint32 {
+			t.rejected = uint64(ids[i+1])
+		}
+		ids = slices.Delete(ids, i, min(i+2, len(ids)))
+	}
+	t.had = ids[:min(len(ids), maxHad)]
 }
 
 // uppers returns the upper halves of a fork's ends, after a checksum of those. An earlier release takes them for
@@ -200,7 +222,8 @@ func (m Mark) tree() tree {
 		slices.Reverse(end.anchors)
 	}
 	t.began = in.uvarint()
-	t.settled, t.had = in.ids(MaxSettled), in.ids(maxHad)
+	t.settled = in.ids(MaxSettled)
+	t.unpackHad(in.ids(2 + maxHad))
 	if len(in.rest) == 0 || in.uint32() != crc32.ChecksumIEEE([]byte(m.ends)) {
 		return t
 	}

@@ -276,7 +276,9 @@ func (r *Reader) take(b Block, versions []Block, network Network) {
 		r.keepIfEnd(b)
 	}
 	r.nameHeader(b, on, versions)
-	r.siblings++
+	if r.siblings++; b.Rejected {
+		r.rejected = max(r.rejected, b.Seq)
+	}
 	if b.Seq > r.Seq {
 		r.branches[slices.Index(r.branches, on)], r.branches[0] = left, on
 		r.Position, r.network, r.siblings = Position{b.Producer, b.Seq, b.Hash}, network, 0

@@ -162,6 +162,8 @@ type tree struct {
 	settled []uint32
 	// had names blocks that the reader took, and that have such a record or will get one. The latest is first.
 	had []uint32
+	// rejected is the highest number of a block that the reader was handed as rejected.
+	rejected uint64
 }
 
 func (t *tree) main() *branch { return t.branches[0] }

@@ -55,7 +55,6 @@ func newView(history History, first, last uint64, near ...uint64) *view {
 		}
 		return cmp.Or(bytes.Compare(a.Hash[:], b.Hash[:]), acceptedFirst(a.Block, b.Block), cmp.Compare(a.Serial, b.Serial))
 	})
-	v.findCorrections()
 	return v
 }
 
@@ -67,6 +66,7 @@ func (t *tree) judge(history History, first, last uint64, near ...uint64) *view 
 		near = append(t.numbers(), near...)
 	}
 	v := newView(history, first, last, near...)
+	t.findCorrections(v)
 	for _, b := range t.branches {
 		v.excuse(b, t.began)
 	}

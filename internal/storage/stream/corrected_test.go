@@ -1,0 +1,39 @@
+package stream_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+func relabelled(h *block.Header) { h.Label, h.Replaces = "good", true }
+
+func TestACorrectedLabelReachesAReaderOnANodeThatRejectedNothing(t *testing.T) {
+	items, correction := signed(40), signed(2, withHeader(2, relabelled))[1]
+	judged := slices.Clone(items[:39])
+	for i := 1; i < 30; i++ {
+		judged[i].Rejected = true
+	}
+	r, s := readerOf(t, judged), storeWith(t, append(items, correction)...)
+	st.Must(t, s.Consumers.Create("app", r.place()))
+	st.Must(t, s.Prune(st.Retention))
+	f := stream.Follow(s, r.place())
+	expect(t, f, "conflict(a2)? +a2? a40")
+	expect(t, stream.Follow(s, f.Cursor()), "")
+	expect(t, stream.Follow(storeWith(t, append(judged, correction)...), f.Cursor()), "")
+}
+
+func TestANewLabelDoesNotRepeatABlockThatCameAsAccepted(t *testing.T) {
+	items, twin := signed(6), signed(3, withHeader(3, relabelled))[2]
+	s := storeWith(t, append(items, twin)...)
+	for _, rejected := range []int{2, 5} {
+		judged := slices.Clone(items)
+		if judged[rejected-1].Rejected = true; rejected > 3 {
+			judged = append(judged, twin)
+		}
+		expect(t, stream.Follow(s, readerOf(t, judged).place()), "")
+	}
+}

@@ -1,0 +1,30 @@
+# A key that was listed after a node's start gave new readers a gap
+
+**Found by** an independent tester (a model), on real processes.
+
+## How it showed
+
+The application of a new node set its members three seconds after the start. One of those keys had published for over 90 minutes. A stream or consumer with no place then began with a `gap`, of blocks that had expired before the node existed.
+
+The node also took those blocks for skipped ones. Once all nodes had been replaced in that way, the key's publishes got `ambiguous`, and `lost_block` for a block that had merely expired.
+
+## Cause
+
+A node settled where the histories begin once, at its first start, for all keys.
+
+## Fix
+
+When the lists add a key of which the node has no header, it asks eight peers at once. New streams and consumers wait until three have answered and the bases have moved, and for 10 s at most.
+Meanwhile it passes over that key's expired blocks as a new store does.
+
+## Test
+
+`TestANewStreamBeginsWhereTheHistoryOfANewlyListedKeyDoes` and `TestExpiredBlocksOfAKeyThatNewNodesListLateAreNotTakenForSkipped`.
+
+## A wrong guess
+
+I first noted no skip for any key without a first block here. A node that had been forced ready then kept only the last of twelve siblings (`TestAConsumerKeepsAWholeBranchOfExpiredNumbersThoughItsApplicationIsAway`).
+
+## Cost
+
+After such a change, a new stream or consumer waits for a round trip, or for 1.5 s if no peer answers or a base has to move. Open streams, and those that resume, do not wait.

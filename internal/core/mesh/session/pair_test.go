@@ -65,7 +65,7 @@ func (n *node) start(network string) {
 	w := n.world
 	w.runs++
 	n.env, n.sessions = env.New([32]byte{w.runs}, w.now, time.Time{}, slog.New(slog.DiscardHandler), nil), nil
-	n.Layer = session.New(session.Config{Env: n.env, Key: n.key, Network: network, Crypto: session.Noise(), Host: n, Send: n.emit})
+	n.Layer = session.New(session.Config{Env: n.env, Key: n.key, Network: network, Crypto: session.Noise(), Host: n, Retain: n.Retain, Send: n.emit})
 }
 
 func (n *node) emit(d wire.Datagram) bool {

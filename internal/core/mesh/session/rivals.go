@@ -13,7 +13,7 @@ const maxRivals = 7
 // displace closes a session for one with a run at an address, and returns that one's rivals.
 func (l *Layer) displace(s *Session, run uint64, addr netip.AddrPort) (rivals []*Session) {
 	all := s.rivals
-	if r := l.host.Retain(s); r != nil {
+	if r := l.retain(s); r != nil {
 		r.Key, r.ID, r.Addr, r.Abilities, r.RTT, r.Sealed = s.Key, s.ID, s.Addr, s.Abilities, s.RTT, s.Sealed
 		r.run, r.Displaced, r.current, s.current = s.run, true, s.current, nil
 		r.current.session, all = r, append(all, r)

@@ -3,6 +3,7 @@ package chain_test
 import (
 	"crypto/sha256"
 	"flag"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -69,5 +70,35 @@ func TestManyProducersAreComparedCheaply(t *testing.T) {
 			w.nodes[0].push(next, body)
 			w.spread(next)
 		})
+	}
+}
+
+// What one head tells of its key's part, or of its removal, lengthens all the others in its message.
+func TestANodeJoinsAmongManyProducersOfWhichOneIsLargeOrFormer(t *testing.T) {
+	t.Parallel()
+	const size = 4
+	for producers := 50; producers <= 90; producers += 10 {
+		w := idleWorld(t, size, producers)
+		var items []store.Item
+		for i, bytes := size, 1<<20; i < producers; i, bytes = i+1, 10 {
+			body := w.body(bytes)
+			items = append(items, store.Item{Header: w.sign(i, 1, ident.Hash{}, body), Body: body, Age: time.Minute})
+		}
+		running, joiner := w.nodes[:size-1], w.nodes[size-1]
+		for _, n := range running {
+			n.disk.SetCapacity(tightDisk)
+			n.start()
+			n.Store.SaveAll(items, n.env.Now())
+			n.restart(nil)
+		}
+		w.ready(running...)
+		w.setNetwork(running, func(n *network.Network) {
+			n.Producers = slices.DeleteFunc(slices.Clone(n.Producers), func(k ident.Key) bool { return k == items[0].Header.Producer })
+		})
+		joiner.start()
+		w.ready(joiner)
+		if !joiner.holds(items[len(items)-1].Header) {
+			t.Errorf("among %d producers it is ready without the last one's block", producers)
+		}
 	}
 }

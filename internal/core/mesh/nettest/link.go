@@ -51,6 +51,9 @@ func (h *Host) Connect(l Link) *uplink.Scheduler {
 }
 
 func (l Link) encode(m wire.Message) (wire.Datagram, bool) {
+	if wire.Size(m) > wire.MaxMessage {
+		panic(fmt.Sprintf("a host sent a %T of %d bytes, which a session would drop", m, wire.Size(m)))
+	}
 	if l.Alter != nil && *l.Alter != nil {
 		if m = (*l.Alter)(m); m == nil {
 			return wire.Datagram{}, false

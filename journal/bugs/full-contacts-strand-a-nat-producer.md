@@ -16,24 +16,21 @@ It also had receipts relayed after 2.8 s, and counted no more replicas than it h
 An independent tester (a model) showed two false confirmations. A replica that came back with a new key counted twice. And a relay that only repeated others' receipts made room for one liar's invented one.
 A pending publish is the lesser bug, so the fix is gone.
 
-## Fix
+## A second fix that was undone
 
-Receipts are again relayed after 2.8 s. Each contact now stands for one replica: itself, or else one that it has named. No key counts twice, whether as a contact or as a stand-in.
-Stand-ins count only beside the receipts that have come since the last request.
+[Each contact stood for one replica](../alternatives/stand-in-receipts.patch): itself, or else one that it had named. No key counted twice, and stand-ins counted only beside the receipts that had come since the last request.
+That passed the first tester's scripts. A second tester then [had a machine counted twice](late-stand-in-counts-twice.md), so it is gone too.
+
+**Open.** A new salt for each round of stand-ins is left to try. It must not disturb the requests in parts, which use the salt for the same purpose.
 
 ## Test
 
-`TestContactsThatCannotSaveABlockRelayReceiptsToAProducerBehindNAT` and schedule 77102800 failed before. The tester's script with the new key holds in five runs of five.
-`TestAContactThatIsNamedByARelayCannotStandForAnotherReplicaToo` and `TestAReplicaBehindRelaysThatGetsANewKeyCountsOnce` fail if those two conditions are taken out.
-
-## Cost
-
-Nothing changes for a block that is confirmed within 2.8 s. After that, each contact that is asked sends up to eight Confirms a round, and passes their receipts back.
-A false confirmation still takes as many hostile keys as `confirmations`. They may now be the contacts of the producer's contacts, while those have not saved the block.
+`TestContactsThatCannotSaveABlockRelayReceiptsToAProducerBehindNAT` and schedule 77102800 are expected to fail.
+`TestAContactThatIsNamedByARelayCannotStandForAnotherReplicaToo` and `TestAReplicaBehindRelaysThatGetsANewKeyCountsOnce` hold the next try to what the first got wrong.
 
 ## A producer that reaches one node
 
 **Open.** In 25000012s the producer reaches a single node, which nobody has named. Its true receipts are the very bytes that [a liar](invented-receipts.md) would send, and `TestAnOnlyContactCannotInventReceipts` demands that those confirm nothing.
 No rule passes both, and a pending publish loses nothing. The schedule stays expected to fail.
 
-Five of the seven fresh schedules in [the final sweeps](../final-sweeps.md) are of this kind too: a partition leaves the producer one reachable node. The other two pass.
+Five of the seven fresh schedules in [the final sweeps](../final-sweeps.md) are of this kind too: a partition leaves the producer one reachable node. The other two are the bug above.

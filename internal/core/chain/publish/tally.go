@@ -20,9 +20,6 @@ type tally struct {
 	relayed map[ident.Key][]ident.Key // the replicas that each relay has named
 	// base is the number from which all of them hold the block's predecessors.
 	base uint64
-	// round, if set, has the receipts since the last request, in which contacts were asked to find stand-ins. Relayed ones then go only there.
-	// They have no address, so over several rounds a machine that got a new key would count twice.
-	round *tally
 }
 
 // holder is a peer that has sent its own receipt.
@@ -33,11 +30,6 @@ type holder struct {
 
 func (t *tally) add(from *peer.Peer, m *wire.Receipt) {
 	t.base = max(t.base, m.Base)
-	if t.round != nil {
-		if t.round.add(from, m); m.Replica != from.Key {
-			return
-		}
-	}
 	if m.Replica == from.Key {
 		// Another key at this address may have been the same machine. If it has only moved, it is asked again.
 		if i := slices.IndexFunc(t.direct, func(r holder) bool { return r.addr == from.Addr && r.key != from.Key }); i >= 0 {
@@ -68,9 +60,9 @@ func (t *tally) heldBesides(relay ident.Key) bool {
 	return slices.ContainsFunc(t.direct, func(r holder) bool { return r.key != relay })
 }
 
-// holds reports whether a peer has sent its own receipt.
-func (t *tally) holds(key ident.Key) bool {
-	return slices.ContainsFunc(t.direct, func(r holder) bool { return r.key == key })
+// hasFrom reports whether a peer has sent its own receipt.
+func (t *tally) hasFrom(p *peer.Peer) bool {
+	return slices.ContainsFunc(t.direct, func(r holder) bool { return r.key == p.Key })
 }
 
 // claimed returns how many replicas there are if every relay is honest.
@@ -98,7 +90,8 @@ func (t *tally) counted(trusted func(relay ident.Key) bool) int {
 	witnesses := 0
 	for relay, named := range t.relayed {
 		// A relay that lacks the block, and has named only other relays, may just be passing on a liar's word.
-		if t.holds(relay) || slices.ContainsFunc(named, func(key ident.Key) bool { return t.relayed[key] == nil }) {
+		holds := slices.ContainsFunc(t.direct, func(r holder) bool { return r.key == relay })
+		if holds || slices.ContainsFunc(named, func(key ident.Key) bool { return t.relayed[key] == nil }) {
 			witnesses++
 		}
 	}
@@ -106,33 +99,4 @@ func (t *tally) counted(trusted func(relay ident.Key) bool) int {
 		return t.claimed()
 	}
 	return t.believing(trusted)
-}
-
-// withStandIns returns how many replicas there are if each peer stands for one: itself, or else one that it has named.
-// No key counts twice, whether as a peer or as a stand-in, so a false count takes as many liars as it does without relays.
-func (t *tally) withStandIns() int {
-	if t == nil {
-		return 0
-	}
-	standsFor, tried := map[ident.Key]ident.Key{}, map[ident.Key]bool{}
-	var match func(relay ident.Key) bool // finds a stand-in, and may give the relay that had it another
-	match = func(relay ident.Key) bool {
-		for _, key := range t.relayed[relay] {
-			if tried[key] || t.holds(key) || t.relayed[key] != nil {
-				continue
-			}
-			tried[key] = true
-			if other, taken := standsFor[key]; !taken || match(other) {
-				standsFor[key] = relay
-				return true
-			}
-		}
-		return false
-	}
-	for relay := range t.relayed {
-		if clear(tried); !t.holds(relay) {
-			match(relay)
-		}
-	}
-	return len(t.direct) + len(standsFor)
 }

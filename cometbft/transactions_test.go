@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/cometbft"
 	"github.com/larkcast/larkcast/cometbft/internal/testnet"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -73,6 +74,16 @@ func postAroundARestart(t *testing.T, first string, nodes ...int) {
 }
 
 func TestAPeerBringsNoCommittedTransactionBackAfterARestart(t *testing.T) {
+	sendAroundARestart(t, cometbft.PostField)
+}
+
+// A restart empties the mempool's cache, as on CometBFT's own layer.
+func TestAPeerBringsNoTransactionFromItsRPCBackAfterARestart(t *testing.T) {
+	knownbug.Expect(t, "the chain has [first first second]")
+	sendAroundARestart(t, "")
+}
+
+func sendAroundARestart(t *testing.T, mark string) {
 	c := planChain(t, 2, testnet.Plan{Validators: 1})
 	c.start(0)
 	c.await(0, 1, nil)
@@ -82,7 +93,7 @@ func TestAPeerBringsNoCommittedTransactionBackAfterARestart(t *testing.T) {
 	must(t, c.nodes.Stop())
 	c.start(0)
 	c.await(0, 1, nil)
-	c.sendAgain(lagging, "first")
+	c.sendAgain(lagging, mark, "first")
 }
 
 // A node that was paused takes from the topic what the others have long committed.
@@ -94,14 +105,14 @@ func TestAPeerThatLagsBringsNoFailedTransactionBack(t *testing.T) {
 	c.submit(0, "validator/nobody=1")
 	nodetest.Until(t, "it is committed", func() bool { return len(c.committed(0)) > 0 })
 	c.await(0, 2, nil)
-	c.sendAgain(lagging, "validator/nobody")
+	c.sendAgain(lagging, cometbft.PostField, "validator/nobody")
 }
 
-// sendAgain has a peer pass on to node 0 two transactions from the topic: a committed one, and then a new one.
-func (c *chain) sendAgain(lagging *larkcast.Node, first string) {
+// sendAgain has a peer pass on to node 0 two transactions with a mark: a committed one, and then a new one.
+func (c *chain) sendAgain(lagging *larkcast.Node, mark, first string) {
 	t, peer := c.t, c.gossiper(lagging)
-	peer.send(cometbft.PostField, first+"=1")
-	peer.send(cometbft.PostField, "second=2")
+	peer.send(mark, first+"=1")
+	peer.send(mark, "second=2")
 	c.awaitValue(0, "second", "2")
 	if got := c.committed(0); !slices.Equal(got, []string{first, "second"}) {
 		t.Errorf("the chain has %v", got)

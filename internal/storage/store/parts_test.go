@@ -86,6 +86,15 @@ func TestEachOfFourKeysCanFillItsPart(t *testing.T) {
 	}
 }
 
+func TestMostPeersCannotGiveOneKeyTheWholeRoom(t *testing.T) {
+	knownbug.Expect(t, "the other producer's blocks")
+	s := roomFor60(t, memfs.New())
+	s.SetProducers(2, everyKey)
+	s.SetBacking(st.Alice, store.Backing{Most: peerWith(t, st.Alice, 60)})
+	taken(s, st.Alice)
+	wantEqual(t, "the other producer's blocks", taken(s, st.Bob), 30)
+}
+
 func TestReplacingAGreedyKeyLeavesTheOtherItsPart(t *testing.T) {
 	s := roomFor60(t, memfs.New())
 	s.SetProducers(2, everyKey)

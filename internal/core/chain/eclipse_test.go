@@ -8,7 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
-// The contacts ignore the archive. TestExpiredBlocksAreFetchedFromAContactsContact has honest ones.
+// The contacts drop all that the archive says. TestExpiredBlocksAreFetchedFromAContactsContact has honest ones.
 func TestMostContactsCannotForceAGap(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "a gap for blocks that the archive holds")

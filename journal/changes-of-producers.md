@@ -79,8 +79,12 @@ A tester (a model) broke four of the first five proofs, and suggested fixes. The
 So only the operator can tell it. Running nodes could refuse a file that drops a key with retained blocks. The joiner would still read that file and lack the blocks, and a stolen key would stay listed everywhere else.
 Expected failure: `TestAJoinerThatNeverListedADeletedKeyTakesItsBlocks`.
 
+A second reader (a model) could not break this proof.
+
 **An expired block from one holder.** `Parent` does prove a block to which an unbroken chain of headers leads down. But none leads to an archive's side branch, or to what lies below a hole or a rejected block, and a thief can pose as such an archive.
 So the check stops him only if it also refuses the only copy of a confirmed block. `TestAnArchiveWithAHoleServesARemovedKeysExpiredBlock` is that honest case. Expected failure: `TestAStreamGetsNoForgedVersionOfARemovedKeysExpiredBlock`.
+
+A second reader (a model) found that it stands for holes and side branches, but that the two tests can be told apart: the forged block's reader has held the true one. **Left to try:** keep a closed key's hashes, and refuse another expired version unless its fork was recorded by the deadline. That loses a side branch whose only archive was away until then.
 
 **The fourth key.** A hard part of 1/n was built. Each of four keys then saves its 15 blocks of 60, but one busy key among twenty stops at 3, where it has 20. That fails in plain use, so it was not kept. No rule can do both: the room that one key takes beyond its part is another's, and no block is dropped.
 

@@ -55,3 +55,5 @@ The fixer of starts (a model) found that a second socket can tell those two runs
 
 So take a third run, in which the same home has its node's port forwarded by hand. That node is reachable, and must count itself. Its other sockets behave as in run 1, and its own port differs only for strangers, of which there are none.
 Runs 1 and 3 cannot be told apart, so the conclusion stands. The probe was not built, since it would leave such homes unready after an outage.
+
+A second reader (a model) could not tell runs 1 and 3 apart either.

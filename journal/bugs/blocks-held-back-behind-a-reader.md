@@ -25,3 +25,5 @@ Each passed the test of its bug, and repeated blocks of a key that never forked.
 | [Hand over what was fetched below a checkpoint, after the usual wait](../alternatives/hand-over-what-others-fetched.patch) | `TestAForkBelowANodesCheckpointComesToAReaderWhoseBranchIsLost` | What one slow stream reads comes again to all others (`TestWhatASlowStreamReadsBelowACheckpointIsNotRepeatedToTheOthers`). |
 
 Before the reader's start the second run is worse still: it would get the history that it chose to do without.
+
+A second reader (a model) found that the proof stands for a partition, but both patches failed with none. **Left to try:** seek the missing headers, and hand the blocks over, marked, once the search would give a gap. That repeats only where no peer in reach has the headers, and a marked repeat is better than a miss.

@@ -27,6 +27,8 @@ The design asks for the operator only after the loss of most, and the guarantees
 
 Neither was built. The tester's script for an even split, `u7-split-harness` with its defaults, fails again.
 
+A second reader (a model) could not break this proof. A goodbye or a closed port shows only some deaths.
+
 ## Test
 
 `TestARestartNeedsNoOperatorAfterHalfOfTheNodesHaveDied` failed before. So did two cases of `TestTheOperatorForcesReadinessOnlyIfNoQuorumCanForm`, which are back as they were before that rule.

@@ -32,3 +32,5 @@ Anchors keep 32 bits, so a lookalike of an anchor stays hidden until the node ge
 
 No length within those bounds is enough. Positions are the same on every node, so they hold no secret, and the key can work out each beforehand. With 96 bytes for 18 anchors, one has at most 42 bits, and 2^21 hashes find two blocks that share them.
 Fewer anchors would make honest forks repeat more.
+
+A second reader (a model) broke this proof: a position must mean the same on every node, but two readers' need not be equal. **Left to try:** each reader's position carries a random salt, and its anchors are salted with it, so that a key has nothing to aim at. That takes the room of one anchor, and `f7e2ce67` could not use such anchors.

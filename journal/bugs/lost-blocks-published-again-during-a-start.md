@@ -39,3 +39,5 @@ A reviewer (a model) found no way. A signed time would be new in both runs, and 
 The checker's excuse is wider than the argument: it asks that every body was lost, not every trace. But a header without a body is no head, and the promises already excuse a start that no message told of the block and that had no holder all through its wait. A first answer that names the new copy still binds the node.
 
 `TestAStartWaitsForLostBlocksThatAreBeingPublishedAgain` shows it, and is expected to fail.
+
+A second reader (a model) could not break the argument either.

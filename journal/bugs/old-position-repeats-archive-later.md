@@ -11,3 +11,5 @@ which the archive still had (`TestAnOldReaderThatHadCrossedFromALostBranchGetsTh
 The two readers have one position, byte for byte, so no rule serves both. A marked repeat is the lesser bug.
 
 `TestAnOldReaderThatHasHadItsRepeatsGetsNoArchiveLater` is expected to fail.
+
+A second reader (a model) could not break this proof. The lost branch leaves no trace on the archive, so to hand over only contested blocks would miss the three too.

@@ -13,6 +13,8 @@ A shorter time would narrow the case to a few round trips, at the price of more 
 
 The node is then where it would be had the partition begun a moment after its start. Blocks from before the start are safe, since it has asked for those before the cut.
 
+A second reader (a model) found that the proof stands, but only for the last round trips, and the test cuts a second before the end. **Left to try:** as the start ends, jurors ping their contacts, and vouch only for those that answer.
+
 ## Test
 
 `TestAPartitionThatBeginsAsAStartEndsKeepsTheNodeUnready` is expected to fail. `TestAPartitionThatBeginsAsAStartEndsHidesNoEarlierBlock` holds.

@@ -30,3 +30,5 @@ In a small network a deserted node sends its two Hellos a round to up to eight m
 
 A node can call only an address that it has, and nobody is left to introduce the two. Any pair may be the one that is parted, so in each pair one must know the other.
 Among 10,000 nodes that is 5,000 addresses each on average, kept current through churn. A deserted node would call them all, and anybody can name an address to it. That would make each outage a flood, so it was not built.
+
+A second reader (a model) could not break this argument.

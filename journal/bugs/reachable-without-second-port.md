@@ -33,3 +33,5 @@ One flag, and in such a network the proof comes some seconds later. A node that 
 
 We built the rule that a claim of Reachable is proof once the node has run for 45 s. That passed the test above, and failed `TestAStrangersCallIsNoProofWhileAnEarlierRunsMappingsMayLast`.
 The home's peers keep its old mappings open, so its claim stands too. It would then be ready one answer early, which is worse than waiting for one more.
+
+A second reader (a model) found no other rule. The 45 s of silence towards one peer is the only fix left to try.

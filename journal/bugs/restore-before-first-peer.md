@@ -35,3 +35,5 @@ The note lasts only while the block is in the window, so an operator without the
 Its peers may list it all the same, so it now listens for 3 s too. The second case of `TestANodeThatIsRestoredFromBeforeItsFirstPeerWaitsForCallers` failed before. Each restart of such a node takes 3 s until it has had a peer.
 
 **Open:** `TestARestoredFirstNodeThatNobodyCallsIsNotReady` is expected to fail. A snapshot of the disk, restored while the peers are cut off, gives the node the same bytes and the same silence as a plain restart of a network of one. That must get ready by itself.
+
+A second reader (a model) could not break this proof.

@@ -6,6 +6,8 @@ Eight of 15 nodes hold a block, but only four of the ten in one node's table. Th
 
 It gets the same answers if the nodes outside its table lack the block, and then it must stay ready, or a minority could stop it.
 
+A second reader (a model) broke this proof: the answers differ, since the contacts that lack the block know more holders, and are unready themselves. **Left to try:** leave a contact that is itself behind out of the count.
+
 ## A fix that failed
 
 We built a rule by which over a third of the peers make a node unready. That passed the test below, and failed `TestANodeStaysBehindForAWhileWhenTheMajorityNarrowsToAThird`: a minority then keeps a node unready.

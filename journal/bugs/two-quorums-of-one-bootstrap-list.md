@@ -39,3 +39,5 @@ So a name again stands for as many nodes as it has addresses of one family.
 
 `TestANewNetworkWhoseNameHasADeadIPv4AddressGetsReady` failed before, and the tester's script now holds. `TestTwoMachinesBehindOneDualStackNameAreNotBothAQuorum` is expected to fail again.
 That takes a name whose families lead to different machines, a partition between them, and nodes that remember nobody. Readers get the blocks of both sides.
+
+A second reader (a model) could not break this proof.

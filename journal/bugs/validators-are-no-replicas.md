@@ -37,3 +37,5 @@ In such a small network, some of a confirmed block's copies can be out of reach 
 **Open:** validators do not count for a producer at another site. `TestValidatorsCountAsReplicasForANodeAtAnotherSite` is expected to fail.
 To that producer, a sentry that passes on two validators' receipts sends the same bytes as a node that has made up two keys, and `TestAnOnlyContactCannotInventReceipts` forbids believing that.
 It would also tell a stranger which sentry shields which validator.
+
+A second reader (a model) broke this proof for validators that the network lists as voters or producers, since nobody can make up such a key. **Left to try:** count relayed receipts that a listed key has signed. They would have to spread as votes do, to hide the sentry.

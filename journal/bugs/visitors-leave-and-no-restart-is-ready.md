@@ -43,6 +43,8 @@ The cost is that a standby which nobody has seen, and which is cut off with visi
 **Open:** while a producer is down, or is hidden and idle, visitors still count for as long as they stayed. The members get the same datagrams as when its sentry is among visitors that have been cut off.
 `TestVisitorsKeepNoRestartUnreadyWhileAHiddenProducerIsIdle` is expected to fail.
 
+A second reader (a model) found that this stands for a producer that is down. **Left to try** for an idle one: take a vote that its key has signed since the loss as proof, like a block, or have it sign a sign of life.
+
 ## Visitors in a node's first second
 
 The tester's script still failed about one run in three. A node took note of the end of its start only at its next tick, and counted all who had come by then as members.

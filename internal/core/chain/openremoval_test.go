@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,7 +41,7 @@ func TestARunningNodeThatWasNeverToldOfAKeysReturnGetsItsBlocks(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "gets the confirmed block only by a restart")
 	w := idleWorld(t, 8, 1)
-	listed, untold, told := *w.network, w.nodes[1], append(w.nodes[:1:1], w.nodes[3:]...)
+	listed, untold, told := *w.network, w.nodes[1], slices.Concat(w.nodes[:1], w.nodes[3:])
 	for _, n := range w.nodes[:3] {
 		n.start()
 	}

@@ -6,7 +6,7 @@ Eight of 15 nodes hold a block, but only four of the ten in one node's table. Th
 
 It gets the same answers if the nodes outside its table lack the block, and then it must stay ready, or a minority could stop it.
 
-A second reader (a model) broke this proof: the answers differ, since the contacts that lack the block know more holders, and are unready themselves. **Left to try:** leave a contact that is itself behind out of the count.
+A second reader (a model) broke this proof: the answers differ, since the contacts that lack the block know more holders, and are unready themselves. Counting only ready contacts was built, and passed the test below. But unready nodes then kept each other unready, and `TestANodeStaysBehindForAWhileWhenTheMajorityNarrowsToAThird` failed. **Left to try:** leave out only a contact which says that most of its whole table is ahead.
 
 ## A fix that failed
 

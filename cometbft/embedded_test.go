@@ -25,15 +25,18 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
-// embedded is a chain whose first node runs in this process.
+// embedded is a chain of which one node runs in this process.
 type embedded struct {
 	*chain
 	config cometbft.Config
 }
 
 func embed(t *testing.T, validators, nodes int) *embedded {
-	c := planChain(t, nodes, testnet.Plan{Validators: validators})
-	n := c.nodes[0]
+	return planChain(t, nodes, testnet.Plan{Validators: validators}).embed(0)
+}
+
+func (c *chain) embed(node int) *embedded {
+	n := c.nodes[node]
 	n.Comet.RPC.ListenAddress = ""
 	return &embedded{c, cometbft.Config{
 		Comet: n.Comet, App: proxy.NewLocalClientCreator(abci.NewBaseApplication()),
@@ -219,7 +222,7 @@ func TestStreamsAreFavouredJustWhileANodeSyncs(t *testing.T) {
 		return func() bool { on, _ := favoured.Load(node.Larkcast()); return on == want }
 	}
 	nodetest.Until(t, "a node that waits for a peer to sync from favours streams", told(true))
-	e.start(1)
+	e.embed(1).run()
 	nodetest.Until(t, "that ends", told(false))
 	if node.Comet().ConsensusReactor().WaitSync() {
 		t.Error("it has ended before the sync")

@@ -26,18 +26,25 @@ An end that came after its number was pruned now gets a record too, which stays 
 
 My first build left the record unsettled until the gap. Its `conflict` then came again on each resume, which `TestAReaderThatWentOnAndMovedIsToldOnceOfEachKindOfExpiredEnd` forbids.
 
+## What a tester then found
+
+An independent tester (a model) showed three holes on real processes. `TestASiblingsGapComesAtAnyDepthAndOnEachResumeUntilItIsAccepted` has them all.
+
+- A sibling of the key's last block gave no gap, since the latest header had begun its search before the record was looked at.
+- The gap vanished if the reader took a later block and resumed. The position now remembers what it is known to lack.
+- We had argued that a reader with no anchor at the sibling cannot be told. But the node has seen the headers in between. Its record now names the block that was latest when the sibling came, which a reader that left then names too.
+
 ## Cost
 
 A reader that is away for longer than the retention can now be stopped by a key that has published nothing but a sibling. So can one that stores no sibling's position, if it resumes after the key has been idle for that long.
 
-## Why the rest is beyond a fix
+## What is left
 
-In each row the node sees the same bytes in a run that has lost a confirmed block and in one that has not.
-
-| the reader gets | because | the run in which a gap would be wrong |
+| the reader gets | if | why |
 | --- | --- | --- |
-| A `conflict` | Its node has only a peer's record. | A primary returns after hours with a block that never left it. No header says whether a block was confirmed, so a gap would stop every reader of the network (`TestAnExpiredSiblingThatTheNodeNeverSavedIsNoGap`). |
-| A `conflict` | Its position has no anchor at that number, and the headers above have expired. | The block is the reader's own ancestor (`TestAnExpiredSiblingIsNoGapIfAPeerKeepsItOrTheReaderMayHaveHadIt`). |
-| Nothing | Its node has no trace of the block. | The key never forked. A peer that shows an old header, and no rival, may be showing the main line. |
+| A `conflict` | Its position names neither the sibling's number nor that later block. | The sibling may be its own ancestor (`TestAnExpiredSiblingIsNoGapIfAPeerKeepsItOrTheReaderMayHaveHadIt`). To rule that out for every position, a node would have to keep every expired header. |
+| A `conflict` | Its node has only a peer's record. | The record may be of a block that never left its producer, and a gap would stop every reader of the network (`TestAnExpiredSiblingThatTheNodeNeverSavedIsNoGap`). |
+| Nothing | Its node never saved the sibling, and no header proves the fork. | Peers do not pass such a record on, since they may be showing the main line. |
 
-`TestAConfirmedSiblingThatExpiredOnOtherNodesIsAGap` shows the first row, and is expected to fail.
+We had called the last two beyond a fix, and the tester broke that argument: peers know that they saved the block, and could say so. That is left to try.
+It needs a flag on the wire, and a poll of several peers, so that one liar stops no reader. `TestAConfirmedSiblingThatExpiredOnOtherNodesIsAGap` is expected to fail.

@@ -75,6 +75,7 @@ func (r *Reader) remember(p Position, accepted bool) {
 		return
 	}
 	r.memory.contested.add(r.id(p), accepted)
+	r.had = slices.DeleteFunc(r.had, func(id uint32) bool { return id == ^p.checksum() }) // see Lacks
 	for _, b := range r.history.Between(p.Seq, p.Seq) {
 		if other := (Position{b.Producer, b.Seq, b.Hash}); r.Handed(other) {
 			r.memory.contested.add(r.id(other), r.accepted(other))

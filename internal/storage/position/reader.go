@@ -109,13 +109,26 @@ func (r *Reader) Missed(end Position, lineage block.Ref) (perhaps, surely bool) 
 	return perhaps, perhaps && end.Seq > r.vague
 }
 
+// Link names a block with its history.
+type Link struct {
+	Seq     uint64    `json:"seq"`
+	Lineage block.Ref `json:"lineage"`
+}
+
 // Lacks reports whether the reader has passed a block's number, since its start, and none of its branches can run through that block.
-func (r *Reader) Lacks(h *block.Header) bool {
+// No branch through the block beside it does. The mark remembers a yes among what it has had, since its anchors move on.
+func (r *Reader) Lacks(h *block.Header, beside Link) bool {
 	p := Position{h.Producer, h.Seq, h.Hash}
 	_, surely := r.Missed(p, h.Lineage())
 	own, _ := r.namesAt(h)
-	unnamed := func(b *branch) bool { return b.low <= h.Seq && h.Seq <= b.last && b.refAt(h.Seq) == 0 }
-	return surely && !own && !r.Had(p) && !slices.ContainsFunc(r.branches, unnamed)
+	unnamed := func(b *branch) bool {
+		return b.low <= h.Seq && h.Seq <= b.last && b.refAt(h.Seq) == 0 && (beside.Seq == 0 || h.Seq < b.first || !b.refAt(beside.Seq).fits(beside.Lineage))
+	}
+	if !surely || own || r.Had(p) || !slices.Contains(r.had, ^p.checksum()) && slices.ContainsFunc(r.branches, unnamed) {
+		return false
+	}
+	r.had = putFirst(r.had, ^p.checksum(), maxHad)
+	return true
 }
 
 // Avoided reports whether the reader has passed a block's number, since its start, and names only other versions there.

@@ -32,6 +32,8 @@ type ExpiredEnd struct {
 	Learned bool `json:"learned,omitempty"`
 	// Rejected says so instead if its application had refused the block.
 	Rejected bool `json:"rejected,omitempty"`
+	// Beside is a block of the number Top, as that was here, that does not descend from the end. It is zero if the node could not tell.
+	Beside position.Link `json:"beside,omitzero"`
 }
 
 // Contests reports whether a header shows that the number of another has several versions. They may be one header.
@@ -88,6 +90,7 @@ func (all ExpiredEnds) With(e ExpiredEnd) ExpiredEnds {
 	ends := slices.Clone(all)
 	if i := slices.IndexFunc(ends, func(known ExpiredEnd) bool { return known.Last == 0 && byBlock(known, e) == 0 }); i >= 0 && e.Last == 0 {
 		ends[i].Top, ends[i].Until = max(ends[i].Top, e.Top), max(ends[i].Until, e.Until)
+		ends[i].Beside = cmp.Or(ends[i].Beside, e.Beside)
 	} else {
 		ends = append(ends, e)
 	}
@@ -202,9 +205,20 @@ func (r *retention) recordEnds(h *history, passed []*entry) {
 		if rival < 0 {
 			h.reused.add(ExpiredEnd{Header: e.Header, Rival: e.Header, Top: top, Until: h.latest.Seq})
 		} else {
-			h.ends.add(ExpiredEnd{Header: e.Header, Rival: near[rival], Top: top, Until: h.latest.Seq})
+			h.ends.add(ExpiredEnd{Header: e.Header, Rival: near[rival], Top: top, Until: h.latest.Seq, Beside: h.beside(e.Header, top)})
 		}
 	}
+}
+
+// beside returns a held block of a later number, if the held headers show that it does not descend from an end.
+func (h *history) beside(end *block.Header, seq uint64) position.Link {
+	below, _ := slices.BinarySearch(h.forks, end.Seq)
+	above, _ := slices.BinarySearch(h.forks, seq)
+	isChild := func(next *entry) bool { return next.Header.Prev == end.Hash }
+	if seq <= end.Seq || h.firstLacking(end.Seq) <= seq || below < above || slices.ContainsFunc(h.versions(end.Seq+1), isChild) {
+		return position.Link{}
+	}
+	return position.Link{Seq: seq, Lineage: h.versions(seq)[0].lineage}
 }
 
 // storeEnds has the journal's next change include the records, if they have changed.

@@ -44,7 +44,7 @@ func (f *Follower) noteExpired(l *lane, first bool) {
 		switch {
 		case l.Settled(e.ID()):
 			l.Settle(e.ID()) // so that those of records that have merged are forgotten first
-			if first && l.Seq <= e.Until {
+			if first && (l.Seq <= e.Until || l.isOwed(e)) {
 				l.seek(e) // an earlier stream may have closed before the block came
 			}
 		case e.Rejected && !e.Learned && !first && !wasAhead: // it stays unsettled, so the next stream tells of it
@@ -120,10 +120,14 @@ func (l *lane) seek(e store.ExpiredEnd) {
 	_, surely := l.Missed(e.Position(), e.Header.Lineage())
 	if surely && e.Last == 0 && !l.Had(e.Position()) && !slices.Contains(l.expired.sought, e.Position()) {
 		l.expired.sought = append(l.expired.sought, e.Position())
-		if e.SavedHere() && l.Lacks(e.Header) {
-			l.expired.owed = append(l.expired.owed, e.Position())
-		}
 	}
+	if l.isOwed(e) && !slices.Contains(l.expired.owed, e.Position()) {
+		l.expired.owed = append(l.expired.owed, e.Position())
+	}
+}
+
+func (l *lane) isOwed(e store.ExpiredEnd) bool {
+	return e.Last == 0 && e.SavedHere() && l.Lacks(e.Header, e.Beside)
 }
 
 // expiredConflict tells of the next such end.

@@ -1,6 +1,7 @@
 package stream_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -120,4 +121,27 @@ func lastEvent(f *stream.Follower) (last stream.Event) {
 		last = e
 	}
 	return last
+}
+
+func TestASiblingsGapComesAtAnyDepthAndOnEachResumeUntilItIsAccepted(t *testing.T) {
+	items := signed(60)
+	for _, seq := range []uint64{30, 29, 5} {
+		t.Run(fmt.Sprint(seq), func(t *testing.T) {
+			disk := memfs.New()
+			s := st.Open(t, disk)
+			st.Save(t, s, 0, items[:30]...)
+			st.Save(t, s, 0, signed(int(seq), otherBytes(seq, seq), withHeader(seq, relabelled))[seq-1])
+			st.Must(t, s.Prune(st.Retention))
+			s = st.Open(t, disk)
+			f := stream.Follow(s, reached(t, items[:30]))
+			lastEvent(f)
+			st.Save(t, s, 0, items[30:]...)
+			lastEvent(f)
+			setGone(s, st.Alice, 31)
+			for _, f := range []*stream.Follower{f, stream.Follow(s, f.Cursor())} {
+				gap := expect(t, f, fmt.Sprintf("gap(a%d-%d)", seq, seq))[0]
+				expect(t, stream.Follow(s, parsed(t, gap.Position(), gap.Lineage())), "")
+			}
+		})
+	}
 }

@@ -42,6 +42,8 @@ It was dropped: it is no cure, and a peer with no other contact would take the v
 A seed of `TestNoMomentOfAFallLosesVotesOfTheOnlyRelayOrOfAProducer` failed once vote IDs had changed. A full modem had dropped copies of the last vote, no later handoff could overtake them, and their timeout took 1.8 s on an idle link.
 The rule for that [had been deleted](../votes-loud-voter.md) as useless. Without it, 9 of 400 runs of the only relay ended with a vote missing, and 3 with over 0.1%. With it, 3 of 800 do, and none has over 0.1%.
 
+A voter that also produces blocks of 1.5 MB had lost 0.13% in one run of 200. None of 300 fresh seeds did so before this change, and none of 700 after it, where the worst ended with 2 of 51,620 pairs missing. So we cannot show that it is the cure.
+
 ## Cost
 
 On a short uplink, a lost handoff that no later one overtakes is sent again 500 ms later.

@@ -20,7 +20,7 @@ Once the peer has forgotten the votes, it sends the same bytes in both. A node t
 | [Pass on only what the node had itself](../alternatives/pass-on-no-counts.patch) | Built. Real losses went uncounted in `TestVotesThatReachedFewNodesAreCountedByAll`. And the liar can still call each node. |
 | Ask a second witness | The first run has none, and keys are free, so the second has as many as it likes. |
 | Keep the votes as proof | 5,000 a second of 215 bytes are 74 GB over the census's 19 hours, and a node would have to fetch and verify all that it counts. |
-| Have voters sign their counts | A voter that dies signs none for its last period, and one of `f7e2ce67` none at all. Either their losses are silent, or the liar speaks of them. |
+| Have voters sign their counts | A voter that dies signs none for its last period, and one of `f7e2ce67` none at all. Either their losses are silent, or the liar speaks of them. It would stop lies about live, upgraded voters, for a new kind of signature from every signer. That is left to try. |
 
 ## Test
 

@@ -29,6 +29,14 @@ Trains count as bursts, from 80 packets, but not towards the limit's rate, which
 
 `TestAGuardWithASmallBurstBreaksNoPromise` failed without the fix. `TestOutagesInARowMakeNoFarLargerBlockLate` fails if the limit does not follow the blocks. The tester's script holds with bursts of 500 and 300.
 
+## Bugs in the fix
+
+Its tester (a model) found two on real nodes. One was that loss of votes after an outage, or after the restart of an only sentry: up to 62% of a storm of large ones.
+
+The other was that a block of 16 MB tripped a known guard, and took 14 to 24 s. The limit rose to twice its size over 5 s, and that is now 10 s.
+Relays also sent at once every stripe that the new rate would have had time for. Only the rest of each wait now shrinks. `TestAFarLargerBlockTripsNoKnownGuard` holds both.
+After a wrong verdict such a block takes 5.7 s, where it took 1.4. A guard whose rate is under about a quarter of a block's size a second is still tripped.
+
 ## What is left
 
 - A bar can end within the 20 ms of a push whose relays have yet to learn of the limit. That trips the guard again, and blocks took 20 s. It happened in two of three runs of 85 s with a burst of 300, as the first limit ended.

@@ -62,9 +62,10 @@ type node struct {
 	unready, judgeDown bool
 	urges              bool // it flags its votes as urgent
 	// remembered is given to each start.
-	remembered []ident.ID
-	unmet      int // sentries
-	missed     int // votes since the start of which its readers were told
+	remembered  []ident.ID
+	unmet       int // sentries
+	missed      int // votes since the start of which its readers were told
+	missedEarly int // and from before it
 	// onTable, if set, is called whenever it reads its table.
 	onTable func()
 	// choked is the bytes a second to which its downlink has fallen without its knowledge, or zero.
@@ -152,6 +153,8 @@ func (n *node) start() {
 		Missed: func(votes int, early bool) {
 			if !early {
 				n.missed += votes
+			} else {
+				n.missedEarly += votes
 			}
 		},
 		Deliver: func(v *wire.Vote, early bool) {

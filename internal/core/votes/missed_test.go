@@ -182,3 +182,36 @@ func TestADownlinkThatIsSlowerThanTheVotesLosesNone(t *testing.T) {
 	w.run(2 * retention)
 	n.expectToldAndDelivered(cast)
 }
+
+// startCutOff has a node start without its network for some time, and checks its count of the votes from before that.
+func startCutOff(t *testing.T, cut time.Duration) {
+	for phase := range time.Duration(4) { // of the start in its period
+		w := newWorld(t, 4, 0)
+		n := w.nodes[3]
+		n.Paused = true
+		w.run(Window + phase*time.Second)
+		early := w.vote(w.nodes[:1], 50, 4*time.Second)
+		n.Paused = false
+		w.part(w.nodes[3:])
+		n.start()
+		w.run(cut)
+		w.part(nil)
+		w.run(2 * retention)
+		if lost := len(early) - len(n.early); n.missedEarly < lost || n.missed > 0 {
+			t.Errorf("after %v, %d votes are lost, and readers are told of %d from before the start and %d later ones", cut, lost, n.missedEarly, n.missed)
+		}
+	}
+}
+
+func TestANodeThatStartsCutOffCountsWhatItLacksOfItsFirstWindow(t *testing.T) {
+	t.Parallel()
+	for _, cut := range []time.Duration{4, 7, 13} {
+		startCutOff(t, cut*time.Second)
+	}
+}
+
+// Its peers then have only the totals of whole periods.
+func TestANodeThatStartsCutOffForLongCountsWhatItLacksOfItsFirstWindow(t *testing.T) {
+	knownbug.Expect(t, "from before the start")
+	startCutOff(t, retention)
+}

@@ -161,6 +161,19 @@ func TestAGuardWithASmallBurstBreaksNoPromise(t *testing.T) {
 	}
 }
 
+// The guard passes it in 4 s.
+func TestAFarLargerBlockTripsNoKnownGuard(t *testing.T) {
+	for seed := range 3 {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			l := newLAN(t, 7, seed, "duration=21s", "votes.rate=100", "drain=30s")
+			l.Plan.Slots[len(l.Plan.Slots)-2].Size = 16_000_000
+			l.ownLink(l.other).Down = scenario.Limits{PolicerPPS: 4000, PolicerBurst: 1000, PolicerBarMs: 5000}
+			l.wantPromisesFrom(t, 0)
+		})
+	}
+}
+
 // A stripe and a train each leave back to back, at any rate: see journal/bugs/real-guard-makes-blocks-late.md.
 func TestAGuardWhoseBurstIsUnderATrainBreaksNoPromise(t *testing.T) {
 	knownbug.Expect(t, "breaks a promise")

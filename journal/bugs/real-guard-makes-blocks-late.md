@@ -31,18 +31,16 @@ Trains count as bursts, from 80 packets, but not towards the limit's rate, which
 
 ## Bugs in the fix
 
-Its tester (a model) found two on real nodes. One was that loss of votes after an outage, or after the restart of an only sentry: up to 62% of a storm of large ones.
-
-The other was that a block of 16 MB tripped a known guard, and took 14 to 24 s. The limit rose to twice its size over 5 s, and that is now 10 s.
-Relays also sent at once every stripe that the new rate would have had time for. Only the rest of each wait now shrinks. `TestAFarLargerBlockTripsNoKnownGuard` holds both.
-After a wrong verdict such a block takes 5.7 s, where it took 1.4. A guard whose rate is under about a quarter of a block's size a second is still tripped.
+Its tester (a model) found that loss of votes on real nodes too, after an outage or the restart of an only sentry that followed a block of just 300 KB. So a burst of under 450 KB now counts only if it was a train's, or a limit has just ended.
 
 ## What is left
 
+- A block of 16 MB raises the limit until it trips the guard, and takes 14 to 24 s. [Half that rise, spread evenly by the relays](../alternatives/gentler-limit-for-a-large-block.patch), held in the simulator but took 32 s on real nodes.
+  It also took 5.7 s in place of 1.4 after a mere outage, so it is not kept. `TestAFarLargerBlockTripsNoKnownGuard` is expected to fail.
 - A bar can end within the 20 ms of a push whose relays have yet to learn of the limit. That trips the guard again, and blocks took 20 s. It happened in two of three runs of 85 s with a burst of 300, as the first limit ended.
 - With a burst of 200 at 2,500 packets a second, two of three runs tripped twice in a row. With 100, two of three tripped again and again.
 - A stripe and a train leave back to back, so a burst under 40 packets is tripped at any rate. Senders shorten their turns only where they see the tails lost, which a bar hides. `TestAGuardWhoseBurstIsUnderATrainBreaksNoPromise` is expected to fail.
 
 ## Cost
 
-A node that takes an outage for a guard relays less for as long. Blocks from 100 KB can now draw that mistake, where it took 450 KB. Without such a silence nothing changes.
+A node that takes an outage for a guard relays less for as long. An outage that begins amid a train can now draw that mistake too. Without such a silence nothing changes.

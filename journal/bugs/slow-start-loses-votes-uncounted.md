@@ -23,6 +23,8 @@ Until a poll is answered, polls begin 5 s before the start, and those slots stay
 After 15 to 20 s peers have forgotten the slots, and have only totals of 4.2 s, which fit neither end of that window. Counting the earlier periods whole would tell of up to twice too many, and was not tried.
 `TestANodeThatStartsCutOffForLongCountsWhatItLacksOfItsFirstWindow` is expected to fail.
 
+A default stream can still be told of the owed votes from the 2 s before the start, if their period is compared before they have been fetched.
+
 ## Cost
 
 Up to 23 more empty slots in each unanswered poll of a start.

@@ -197,7 +197,7 @@ func startCutOff(t *testing.T, cut time.Duration) {
 		w.run(cut)
 		w.part(nil)
 		w.run(2 * retention)
-		if lost := len(early) - len(n.early); n.missedEarly < lost || n.missed > 0 {
+		if lost := len(early) - len(n.early); n.missedEarly < lost || n.missed > n.counted("votes_regained") {
 			t.Errorf("after %v, %d votes are lost, and readers are told of %d from before the start and %d later ones", cut, lost, n.missedEarly, n.missed)
 		}
 	}

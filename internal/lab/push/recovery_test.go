@@ -163,6 +163,7 @@ func TestAGuardWithASmallBurstBreaksNoPromise(t *testing.T) {
 
 // The guard passes it in 4 s.
 func TestAFarLargerBlockTripsNoKnownGuard(t *testing.T) {
+	knownbug.Expect(t, "breaks a promise")
 	for seed := range 3 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

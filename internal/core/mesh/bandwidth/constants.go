@@ -155,7 +155,9 @@ const (
 	// A guard against floods is taken to bar a node for leastBar to longestBar. A longer bar makes blocks late whatever the node does.
 	leastBar, longestBar = 2 * time.Second, 10 * time.Second
 	// What trips it is leastFlood bytes, at burstiness times the last second's rate. Less takes more outages for a guard.
-	leastFlood, burstiness = 2 * shortTrain * fullDatagram, 3
+	leastFlood, burstiness = longTrain * fullDatagram, 3
+	// Trains are so rare that few outages begin amid one, so leastTrainFlood is enough there.
+	leastTrainFlood = 2 * shortTrain * fullDatagram
 	// Its limit is guardRoom times the rate that had come, or the load since. Less makes blocks slower, and more trips smaller guards again.
 	// At least leastGuarded bytes a second count as having come. The shortest limit lasts briefGuard, for half of which peers are told of it.
 	guardRoom, leastGuarded, briefGuard = 2, 4 * wire.Mbit, 2 * lastingHold

@@ -18,6 +18,7 @@ type guard struct {
 	// came is as of at, and most the highest since the last bar.
 	came, most inflow
 	at         env.Time
+	trainAt    env.Time // when a datagram of a train last came
 	// mean is the bytes a second of about the last longestBar, counted from the last bar.
 	mean float64
 	// unanswered is when the node first sent something in the present silence, once that had lasted half of leastBar.
@@ -27,6 +28,7 @@ type guard struct {
 	rate  float64
 	hold  time.Duration
 	until env.Time
+	small bool // a train has shown that less than leastFlood may trip it
 }
 
 // inflow is the bytes a second that have come in about the last burstTime, and without trains in about the last second.
@@ -43,10 +45,18 @@ func (g *guard) sent(at env.Time) {
 func (g *guard) add(at env.Time, bytes, data int) (tripped bool) {
 	silence := max(0, at-g.at)
 	if g.unanswered > g.at && at-g.unanswered > leastBar/2 && silence < longestBar {
-		if tripped = g.came.burst > max(burstiness*g.came.recent, leastFlood/burstTime.Seconds()); tripped {
+		least := float64(leastFlood)
+		if g.at-g.trainAt < briefTime || g.small && at < g.until+longestHold {
+			least = leastTrainFlood
+		}
+		if tripped = g.came.burst > max(burstiness*g.came.recent, least/burstTime.Seconds()); tripped {
+			g.small = g.came.burst*burstTime.Seconds() < leastFlood/alikeShare && least < leastFlood
 			g.trip(at)
 		}
 		g.most, g.mean = inflow{}, 0
+	}
+	if data < bytes {
+		g.trainAt = at
 	}
 	with := func(rate float64, bytes int, memory time.Duration) float64 {
 		return rate*math.Exp(-silence.Seconds()/memory.Seconds()) + float64(bytes)/memory.Seconds()
@@ -63,7 +73,7 @@ func (g *guard) trip(now env.Time) {
 		rate = min(rate, alikeShare*g.limit())
 	}
 	switch {
-	case !alike(g.came.burst, g.most.burst) && !alike(g.came.recent, max(g.most.recent, leastFlood)):
+	case !alike(g.came.burst, g.most.burst) && !alike(g.came.recent, max(g.most.recent, leastTrainFlood)):
 		g.hold = briefGuard
 	case g.hold > briefGuard && now < g.until+longestHold:
 		rate, g.hold = min(rate, g.limit()), lastPause

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -93,7 +94,7 @@ func (e *Estimator) heedGuard(at env.Time, carrier wire.Type, bytes int) {
 		data = 0
 	}
 	switch now := e.env.Now(); {
-	case e.guard.add(at, bytes, data):
+	case e.guard.add(at, bytes, data) && e.table != nil && len(e.table.Within(ident.Subtree{})) > 1: // a lone peer may just have restarted
 		e.env.Count(e.down.cuts)
 		e.down.set(now, e.guard.limit(), e.guard.hold)
 		if e.down.guarded = true; e.Guarded != nil {

@@ -31,7 +31,7 @@ Trains count as bursts, from 80 packets, but not towards the limit's rate, which
 
 ## Bugs in the fix
 
-Its tester (a model) found that loss of votes on real nodes too, after an outage or the restart of an only sentry that followed a block of just 300 KB. So a burst of under 450 KB now counts only if it was a train's, or a train has lately tripped the guard.
+Its tester (a model) found that loss of votes on real nodes too, after an outage or the restart of an only sentry that followed a block of just 300 KB. So a burst of under 450 KB now counts only if it was a train's, or follows another such silence or its limit within 5 s. Trains alone missed a guard of 300 packets that was switched on later.
 After a block of 800 KB, the sentry's restart still cost its validator 1.7% of the votes. So the silence of a lone contact sets no limit, and such a node needs `down_mbit` behind a real guard.
 
 ## What is left

@@ -29,7 +29,8 @@ type guard struct {
 	rate  float64
 	hold  time.Duration
 	until env.Time
-	small bool // a train has shown that less than leastFlood may trip it
+	// waryUntil is when a small burst has ceased to be a likely trigger.
+	waryUntil env.Time
 }
 
 // inflow is the bytes a second that have come in about the last burstTime, and without trains in about the last second.
@@ -46,14 +47,7 @@ func (g *guard) sent(at env.Time) {
 func (g *guard) add(at env.Time, bytes, data int) (tripped bool) {
 	silence := max(0, at-g.at)
 	if g.unanswered > g.at && at-g.unanswered > leastBar/2 && silence < longestBar {
-		least := float64(leastFlood)
-		if g.at-g.trainAt < briefTime || g.small && at < g.until+longestHold {
-			least = leastTrainFlood
-		}
-		if tripped = g.came.burst > max(burstiness*g.came.recent, least/burstTime.Seconds()); tripped {
-			g.small = g.came.burst*burstTime.Seconds() < leastFlood/alikeShare && least < leastFlood
-			g.trip(at)
-		}
+		tripped = g.barred(at)
 		g.most, g.mean = inflow{}, 0
 	}
 	if data < bytes {
@@ -65,6 +59,22 @@ func (g *guard) add(at env.Time, bytes, data int) (tripped bool) {
 	g.came, g.mean, g.at = inflow{with(g.came.burst, bytes, burstTime), with(g.came.recent, data, time.Second)}, with(g.mean, data, longestBar), at
 	g.most = inflow{max(g.most.burst, g.came.burst), max(g.most.recent, g.came.recent)}
 	return tripped
+}
+
+// barred takes the end of a silence, and reports whether it has set a limit. Outages often begin just after a small block,
+// so that takes two in a row.
+func (g *guard) barred(now env.Time) bool {
+	bytes := g.came.burst * burstTime.Seconds()
+	if bytes <= leastTrainFlood || g.came.burst <= burstiness*g.came.recent {
+		return false
+	}
+	if bytes <= leastFlood && g.at-g.trainAt >= briefTime && g.at >= g.waryUntil {
+		g.waryUntil = now + longestBar/2
+		return false
+	}
+	g.trip(now)
+	g.waryUntil = g.until + longestBar/2
+	return true
 }
 
 // trip sets the limit. After what looks like an outage it lasts only for the missed blocks, in case the guard is new.

@@ -45,3 +45,28 @@ func TestAGuardsLimitMakesRoomForTheLoad(t *testing.T) {
 		t.Errorf("the limit is %.0f Mbit/s", g.limit()/wire.Mbit)
 	}
 }
+
+func TestOnlyBarsInARowAfterSmallBurstsSetALimit(t *testing.T) {
+	var g guard
+	for range 3 {
+		g.receive(longestBar, fullDatagram, wire.Mbit)
+		if g.barAfter(300_000); g.until > 0 {
+			t.Fatal("one outage after a small block has set a limit")
+		}
+	}
+	if g.barAfter(300_000); g.until == 0 {
+		t.Error("two bars in a row have set none")
+	}
+}
+
+func TestTheSilenceOfALoneContactIsNoGuard(t *testing.T) {
+	for _, contacts := range []int{1, 2} {
+		r := newRig(1, 0, pipe{mbit: 1000, queue: 2 << 20})
+		r.contacts = r.contacts[:contacts]
+		r.guard.receive(time.Second, 1e6, 1000*wire.Mbit)
+		r.guard.sent(r.guard.at + leastBar)
+		if r.heedGuard(r.guard.at+2*leastBar, wire.TypeShred, fullDatagram); r.Congestion().Guarded != (contacts > 1) {
+			t.Errorf("with %d contacts: %+v", contacts, r.Congestion())
+		}
+	}
+}

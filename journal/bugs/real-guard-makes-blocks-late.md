@@ -27,7 +27,7 @@ Trains count as bursts, from 80 packets, but not towards the limit's rate, which
 
 ## Test
 
-`TestAGuardWithASmallBurstBreaksNoPromise` failed without the fix. `TestOutagesInARowMakeNoFarLargerBlockLate` fails if the limit does not follow the blocks. The tester's script holds with bursts of 500 and 300.
+`TestAGuardWithASmallBurstBreaksNoPromise` failed without the fix. `TestOutagesInARowMakeNoFarLargerBlockLate` fails if the limit does not follow the blocks. The tester's script holds with a burst of 500.
 
 ## Bugs in the fix
 
@@ -38,6 +38,8 @@ After a block of 800 KB, the sentry's restart still cost its validator 1.7% of t
 
 - A block of 16 MB raises the limit until it trips the guard, and takes 14 to 24 s. [Half that rise, spread evenly by the relays](../alternatives/gentler-limit-for-a-large-block.patch), held in the simulator but took 32 s on real nodes.
   It also took 5.7 s in place of 1.4 after a mere outage, so it is not kept. `TestAFarLargerBlockTripsNoKnownGuard` is expected to fail.
+- A guard of under about 360 packets that no train has met is found only by two bars in a row. With the tester's script and 300, every block came, but five took 10 to 24 s, and 4% of the votes were lost.
+  One bar had been enough, and that script held, until plain outages showed the price.
 - A bar can end within the 20 ms of a push whose relays have yet to learn of the limit. That trips the guard again, and blocks took 20 s. It happened in two of three runs of 85 s with a burst of 300, as the first limit ended.
 - With a burst of 200 at 2,500 packets a second, two of three runs tripped twice in a row. With 100, two of three tripped again and again.
 - A stripe and a train leave back to back, so a burst under 40 packets is tripped at any rate. Senders shorten their turns only where they see the tails lost, which a bar hides. `TestAGuardWhoseBurstIsUnderATrainBreaksNoPromise` is expected to fail.

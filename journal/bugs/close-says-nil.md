@@ -18,9 +18,13 @@ The meter notes where a stream ends, and a reader that is there gets `io.EOF`.
 
 A peer that closes early, or a caller that aborts, is not reported, and the manual says so. Otherwise one cancelled request would make a server's `Node.Close` fail.
 
+Another tester (a model) showed that a stream was not counted if its peer had left before the `Close`, and that an empty stream still lost its end. Both are fixed.
+If a cut link loses only the end, the reader gets an error and the writer is not told.
+
 ## Test
 
 `TestANodeThatStopsCountsAnAbortOfWhichTheWriterHasNotHeard`, `TestAStreamThatWasNeverAcceptedCountsAsUnread` and `TestAReaderThatHasAllGetsItsEndThoughTheWriterHasStopped`, which all failed before.
+So did `TestAStreamThatIsClosedAfterItsReaderHasLeftCountsOnceUnlessItHasFailed` and `TestAnEmptyStreamHasItsEndThoughTheWriterHasStopped`.
 
 ## Cost
 

@@ -33,6 +33,7 @@ type connection struct {
 	meter   *meter
 	pool    string
 	ending  bool // which its context shows only when the last packets have left
+	gone    bool // it has ended, and Flush no longer sees it
 	corked  bool
 	cork    *time.Timer // nil until it first is
 	streams int         // that this end has not closed
@@ -57,7 +58,8 @@ func (h *Host) adopt(conn *quic.Conn, r *remote, service string) *connection {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.limits.release(c)
-		h.cutOff.add(c.unread())
+		c.gone = true
+		c.writeOff()
 		c.uncork()
 		r.corkers = slices.DeleteFunc(r.corkers, func(other *connection) bool { return other == c })
 	})

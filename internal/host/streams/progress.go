@@ -193,6 +193,16 @@ func (c *connection) unread() (count int) {
 	return count
 }
 
+// writeOff moves the finished streams of a connection that is gone into the host's count. The caller holds the host's mutex.
+func (c *connection) writeOff() {
+	c.host.cutOff.add(c.unread())
+	c.meter.mu.Lock()
+	defer c.meter.mu.Unlock()
+	for _, id := range c.meter.owed() {
+		delete(c.meter.written, id)
+	}
+}
+
 // recent is a sum that is forgotten once nothing has been added for lingerFor.
 type recent struct {
 	sum int

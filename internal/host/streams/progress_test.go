@@ -280,3 +280,32 @@ func asEarlierRelease(peer *node, s *Stream) {
 	defer m.mu.Unlock()
 	m.peerTells = false
 }
+
+func TestAStreamThatIsClosedAfterItsReaderHasLeftCountsOnceUnlessItHasFailed(t *testing.T) {
+	for want, reads := range []bool{true, false} {
+		pair(t, func(t *testing.T, a, b *node) {
+			near, _ := a.connect(t, b, "sink")
+			_, err := near.Write(make([]byte, 10_000))
+			must(t, errors.Join(err, b.Close()))
+			if time.Sleep(time.Second); reads {
+				_, _ = io.ReadAll(near)
+			}
+			must(t, errors.Join(near.CloseWrite(), near.Close()))
+			if unread := a.Flush(); unread != want {
+				t.Errorf("Flush gave %d, want %d", unread, want)
+			}
+		})
+	}
+}
+
+func TestAnEmptyStreamHasItsEndThoughTheWriterHasStopped(t *testing.T) {
+	pair(t, func(t *testing.T, a, b *node) {
+		near, far := a.connect(t, b, "sink")
+		must(t, near.Close())
+		time.Sleep(time.Second)
+		must(t, a.Close())
+		time.Sleep(time.Second)
+		_, err := io.ReadAll(far)
+		must(t, err)
+	})
+}

@@ -97,7 +97,9 @@ func (s *Stream) awaitGreeting() error {
 		return nil
 	}
 	n, err := io.ReadFull(s.stream, make([]byte, 1))
-	s.greeted = err == nil
+	if s.greeted = err == nil; !s.connection.meter.dialed { // a dial must fail with its cause
+		err = s.orEnd(1, err)
+	}
 	return s.account(n, err)
 }
 
@@ -110,10 +112,15 @@ func (s *Stream) Read(b []byte) (int, error) {
 		return 0, err
 	}
 	n, err := s.stream.Read(b)
-	if errors.Is(err, net.ErrClosed) && s.connection.meter.atEnd(s.stream.StreamID(), n) {
-		err = io.EOF
+	return n, s.account(n, s.orEnd(n, err))
+}
+
+// orEnd gives io.EOF in place of the connection's end, if the stream ends after some more bytes.
+func (s *Stream) orEnd(more int, err error) error {
+	if errors.Is(err, net.ErrClosed) && s.connection.meter.atEnd(s.stream.StreamID(), more) {
+		return io.EOF
 	}
-	return n, s.account(n, err)
+	return err
 }
 
 // account tells the meter of a read, and explains its error.
@@ -127,9 +134,9 @@ func (s *Stream) account(n int, err error) error {
 	return s.explain(err)
 }
 
-// explain is the connection's. Once the application hears that the peer has given the stream up, Flush has nothing to add.
+// explain is the connection's. Once the application hears that the stream has failed, Flush has nothing to add.
 func (s *Stream) explain(err error) error {
-	if reset, ok := errors.AsType[*quic.StreamError](err); ok && reset.Remote {
+	if reset, ok := errors.AsType[*quic.StreamError](err); ok && reset.Remote || errors.Is(err, net.ErrClosed) {
 		s.connection.meter.finished(s.stream.StreamID(), 0)
 	}
 	return s.connection.explain(err)
@@ -184,7 +191,12 @@ func (s *Stream) CloseWrite() error {
 	if s.size <= 1 {     // only the greeting
 		s.size = 0
 	}
-	s.connection.meter.finished(s.stream.StreamID(), s.size)
+	c := s.connection
+	c.host.mu.Lock()
+	defer c.host.mu.Unlock()
+	if c.meter.finished(s.stream.StreamID(), s.size); c.gone {
+		c.writeOff()
+	}
 	return nil
 }
 

@@ -37,7 +37,7 @@ So **one node still lacked one block**, which I did not trace. A node that has n
 
 After [a change to the order of catch-up](lost-request-sends-block-last.md) shifted the timing, that seed passes and another fails: **at least ten honest nodes lack the run's last block after 13 s**, and its publish is pending.
 Its producer is on cable and out of budget. The idle members took nearly all of the three first copies, which go to whoever asks first. Some of them also counted as working.
-Keeping one first copy for peers that work may help. I had no time to try it.
+I tried keeping two of them for peers that work. One seed of six still failed, in which a node lacked three blocks at the end, so I took it out.
 
 ## Test
 

@@ -35,6 +35,4 @@ No rule passes both, and a pending publish loses nothing. The schedule stays exp
 
 Five of the seven fresh schedules in [the final sweeps](../final-sweeps.md) are of this kind too: a partition leaves the producer one reachable node. The other two are the bug above.
 
-Five of the seven fresh schedules in [the final sweeps](../final-sweeps.md) are of this kind too: a partition leaves the producer one reachable node. The other two pass.
-
 A second reader (a model) found that the proof stands only for replicas that the producer has never met. **Left to try:** count relayed receipts that are signed by nodes which were its contacts before the partition. It would have believed those directly.

@@ -137,6 +137,39 @@ Another model read these, and wrote none of them. It went commit by commit up to
 | The delivery model, a removal behind a partition, a half-sent run, the rate of handshakes and the text of a cursor | Stricter, or as strict. The old text is still pinned. |
 | The quiet voter's test runs for a minute, and spares its first 20 s. | Another scene. *Run:* the old one passes too. |
 
-## Not yet read by a second reader
+## Since `b20ecf02`
 
-`TestRetentionThroughRandomFaults` demanded readiness of a node that starts while over half of all nodes are away, which the rule on cut-off minorities forbids. Seeds 21 and 57 failed on that. Its operator now forces such a node, and every later demand stands.
+A third model read these, and wrote none of them. It compared that commit with the newest, so it did not see tests that were added and then changed in between.
+
+### Loosened, and restored
+
+| change | verdict |
+| --- | --- |
+| Earlier, the operator of `TestRetentionThroughRandomFaults` began to force a node ready while most were away. | Wider than the rule, which needs most to go at once. *Run:* seeds 1 to 200 pass without it, 21 and 57 among them. **It is gone.** A seed in which six nodes go at once and the seventh restarts could still need it. |
+| In `TestAPeerBringsNoCommittedTransactionBackAfterARestart` the peer marks its transaction as a post. | *Run:* without the mark, one that had succeeded is committed again. CometBFT's own cache does not outlast a restart either, but the connector used to stop this. It is back as `TestAPeerBringsNoTransactionFromItsRPCBackAfterARestart`, and is **expected to fail**. |
+| 17790fb had to pass, and moved among the schedules that pass only by timing. | That also excused late blocks, for which the seed was kept. `TestTheBlocksOfSchedule17790AreStillInTime` again demands all but timely readiness. *Run:* it passes. |
+
+### They follow a new rule
+
+| change | verdict |
+| --- | --- |
+| The even splits of `TestNoNodeBecomesReadyWithoutMostOfTheNetwork` became minorities, as did that of the test with NAT. The test of a dual-stack name has a mark. | Honest steps back: two fixes were undone, and 5 of 10 is an expected failure. The old side with NAT had 13 of 18 nodes, and may now be ready. |
+| In `TestAPeerThatLagsBringsNoFailedTransactionBack` the peer marks its transaction too. | Right: an unmarked one is a user's resend, and a new test demands that it is committed. |
+| The random test of the store's division has no upper bound for a closed key's earlier blocks, unless it outgrew its share. | It follows the rule, whose cost is a known issue. It now demands those blocks, and still keeps an eighth free. |
+| `TestASiblingThatExpiresUnreadIsAGap` ends the search first. | Right: a gap needs the peers' answers. It now demands the exact events. |
+| A lineage has 25 characters, and the row "another hash" uses a released one. | As exact. A new test demands that today's is refused. |
+| 151101475f became open. 77102800 and its test were mended, and are open again. | Honest marks. The first was in no test, and the second's fix was undone. |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `TestCrashes` runs up to five rounds, until one has confirmed enough blocks. | Each round is held to every promise, and a failure ends the test. Only the floor on confirmations is looser: one round of five must reach it. It is no promise. |
+| `liveMiB` reads what the collector found in use. | The same limits. It leaves out only what was allocated after the collection. |
+| The tests of streams wait for both ends of a session. The test of late causes pauses the event loop itself. | The set-ups raced. The assertions are the same. |
+| `TestAJudgeSeesUnsealedBlocksOnlyIfItAsks` advertises its nodes, and writes until each has had a hint. | As strict on judges. It no longer shows that the first 300 KB reach every node as hints, which are never repaired. |
+| The checker and the simulated operator have no excuse for an even split. | Stricter. |
+| The marked tests of a long bar and of a narrow majority have other scenes. | Right: the first runs for longer, and the second has gained a control. |
+| Marks of fixed bugs are gone, and 3094f, 63000189, 25000314fs and 77300033f must pass. | Stricter. The jammed links have the same seeds and load, and the clocks are set back by more steps. |
+| A network of one is not forced, a restored first node has a second case, and the tests' links refuse a message that is too large. | Stricter. |
+| Shared helpers, new arguments and new fields of `Backing` | The scenes and limits are the same. |

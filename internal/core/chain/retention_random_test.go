@@ -371,20 +371,9 @@ func (r *retentionRun) fillsGap(a *application, conflict, sibling stream.Event) 
 		conflict.Possible && slices.Equal(conflict.Hashes, []ident.Hash{r.hashes[at]})
 }
 
-// mostAreAway reports whether over half of the nodes are out of the steady ones' reach.
-func (r *retentionRun) mostAreAway() bool {
-	present := func(n *node) bool { return r.up(n) && !r.apps[n.index].cut && !r.apps[n.index].parted }
-	return 2*len(slices.DeleteFunc(slices.Clone(r.nodes), present)) > len(r.nodes)
-}
-
 // wantWindow checks that a settled node is ready, and holds each confirmed block of the window that is in reach.
 func (r *retentionRun) wantWindow(n *node) {
 	if !r.settled(n) || r.clock.Now()%(5*time.Second) >= 250*time.Millisecond {
-		return
-	}
-	if n.Why() == chain.NoQuorum && r.mostAreAway() { // a node that starts in a minority needs its operator's word
-		n.turn(n.ForceReady)
-		r.apps[n.index].upset = r.clock.Now()
 		return
 	}
 	if !n.Ready() {

@@ -121,7 +121,10 @@ def consume(data: Path, db: sqlite3.Connection) -> None:
     with call(data, "/v1/events/blocks", place(db)) as stream:
         for kind, event in events(stream):
             if kind == "gap":
-                raise Refused(f"blocks {event['first']} to {event['last']} of {event['producer']} are gone")
+                raise Refused(
+                    f"blocks {event['first']} to {event['last']} of {event['producer']} are gone. To go on without them: "
+                    f"REPLACE INTO positions VALUES {event['producer'], event['last'], '0' * 64, event['lineage']}"
+                )
             with db:  # the event's effects and its position: both or neither
                 if kind == "start":
                     db.execute("INSERT INTO started VALUES (1)")

@@ -28,3 +28,10 @@ I first noted no skip for any key without a first block here. A node that had be
 ## Cost
 
 After such a change, a new stream or consumer waits for a round trip, or for 1.5 s if no peer answers or a base has to move. Open streams, and those that resume, do not wait.
+
+## Around a restart
+
+Another tester (a model) listed the key just after a restart, when the node had no contacts to wait for. The wait now also lasts until the start has heard its peers (`TestANewStreamWaitsForAKeyThatIsListedJustAfterARestart`).
+
+**Open** if the key is added to the network file during the stop, and the reader comes before the node is ready. `TestANewStreamWaitsForAKeyThatWasListedDuringAStop` is expected to fail.
+The store does not record which keys its last run listed. To wait for every key without a header would hold up new streams after each restart, for 10 s on a node without peers. Left to try: store a sum of the lists.

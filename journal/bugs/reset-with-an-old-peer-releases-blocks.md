@@ -30,6 +30,8 @@ That needs no room on the disk. Blocks that a branch reaches are released with p
 
 Take two runs. In both a node holds blocks 1 to 10, which fill its disk, and is away beyond the retention while a reader goes on to 100 elsewhere. In the second, that reader's 9 and 10 are other versions. The headers from 11 on have expired everywhere, and a lineage is a hash, so the node sees the same in both. If it keeps the blocks, it stays full in the first run, which is plain use: an application that acknowledges on every node and reads from one. If it drops them, it loses two in the second.
 
+That argument leaves out a node that has walked a branch down, and restarts after the headers have expired. It forgets what it found. Left to try: store the lowest header with the consumer.
+
 ## Cost
 
 A peer that gives too high an age keeps a full node's blocks until the next acknowledgement. A walk that breaks off keeps them for a minute longer.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -12,23 +13,52 @@ import (
 )
 
 // rejoinAndListLate starts a node on an empty disk with only the first producer listed, and lists the others once it is ready.
-func (n *node) rejoinAndListLate() {
+func (n *node) rejoinAndListLate() { n.world.setNetwork([]*node{n}, n.rejoinWithOneProducer()) }
+
+// rejoinWithOneProducer does the first half of that, and returns the change that lists the others.
+func (n *node) rejoinWithOneProducer() func(*network.Network) {
 	w, all := n.world, n.world.network.Producers
 	w.setNetwork(nil, func(lists *network.Network) { lists.Producers = []ident.Key{w.nodes[0].key} })
 	n.restart(memfs.New())
 	w.ready(n)
-	w.setNetwork([]*node{n}, func(lists *network.Network) { lists.Producers = all })
+	return func(lists *network.Network) { lists.Producers = all }
 }
 
 func TestANewStreamBeginsWhereTheHistoryOfANewlyListedKeyDoes(t *testing.T) {
 	t.Parallel()
+	wantNoGapAfterListing(t, (*node).rejoinAndListLate)
+}
+
+func TestANewStreamWaitsForAKeyThatIsListedJustAfterARestart(t *testing.T) {
+	t.Parallel()
+	wantNoGapAfterListing(t, func(n *node) {
+		all := n.rejoinWithOneProducer()
+		n.world.isolate(n.index)
+		n.restart(nil)
+		n.world.setNetwork([]*node{n}, all)
+		n.world.run(2 * time.Second)
+		n.world.isolate()
+		n.world.redial()
+	})
+}
+
+func TestANewStreamWaitsForAKeyThatWasListedDuringAStop(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "and a gap: true")
+	wantNoGapAfterListing(t, func(n *node) {
+		n.world.setNetwork(nil, n.rejoinWithOneProducer())
+		n.restart(nil)
+	})
+}
+
+func wantNoGapAfterListing(t *testing.T, list func(*node)) {
 	for _, live := range []int{0, 3} {
 		w := newWorld(t, 5, 2)
 		n := w.nodes[4]
 		w.history(2, 5, 100)
 		w.run(untilPruned)
 		w.history(2, live, 100)
-		n.rejoinAndListLate()
+		list(n)
 		var got []stream.Event
 		for f, end := stream.FollowFromStart(n.Store), w.clock.Now()+8*time.Second; w.clock.Now() < end; w.run(100 * time.Millisecond) {
 			got = append(got, events(f)...)

@@ -122,7 +122,7 @@ def consume(data: Path, db: sqlite3.Connection) -> None:
         for kind, event in events(stream):
             if kind == "gap":
                 raise Refused(
-                    f"blocks {event['first']} to {event['last']} of {event['producer']} are gone. To go on without them: "
+                    f"blocks {event['first']} to {event['last']} of {event['producer']} are gone. To pass them: "
                     f"REPLACE INTO positions VALUES {event['producer'], event['last'], '0' * 64, event['lineage']}"
                 )
             with db:  # the event's effects and its position: both or neither

@@ -45,5 +45,6 @@ func (n *Node) Swap() { n.peers.refill(true) }
 const (
 	CatchUpService, PeerService, LightService = catchUpService, peerService, lightService
 	PostField                                 = postField
+	StatusPause                               = statusPause
 	PositionsFile                             = positionsFile
 )

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
@@ -46,17 +47,39 @@ func (n *Node) freshPosts(txs ...[]byte) (fresh [][]byte) {
 type backlog struct {
 	mu      sync.Mutex
 	txs     *poolView // nil once nothing waits
-	ahead   bool      // the peer has said that it is
+	ahead   bool      // the peer or the chain is known to be
 	skipped bool
 }
 
-// offered returns the mempool, unless no peer can have taken it to the chain.
+// given is the mempool as it was when a peer that leads to the chain was last heard, and the time before. That peer has had the earlier one.
+type given struct {
+	mu            sync.Mutex
+	earlier, last *poolView
+	at            time.Time
+}
+
+// heard notes that a peer has told its height.
+func (ps *peers) heard(p *streamPeer, lead int64) {
+	g := &ps.given
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if lead >= 0 && ps.leadsOut(p) && time.Since(g.at) >= statusPause {
+		g.earlier, g.last, g.at = g.last, ps.pool.view(), time.Now()
+	}
+}
+
+// leadsOut is false for a private peer, which may have no way to the chain but this node.
+func (ps *peers) leadsOut(p p2p.Peer) bool { return !ps.comet.Switch().IsPeerUnconditional(p.ID()) }
+
+// offered returns the mempool if a peer can have taken it to the chain, and else what peers had before they were lost.
 func (ps *peers) offered() *poolView {
 	height := ps.comet.BlockStore().Height()
-	if !slices.ContainsFunc(ps.comet.Switch().Peers().List(), func(p p2p.Peer) bool { return p.(*streamPeer).GetHeight() > height }) {
-		return nil
+	if slices.ContainsFunc(ps.comet.Switch().Peers().List(), func(p p2p.Peer) bool { return ps.leadsOut(p) && p.(*streamPeer).GetHeight() > height }) {
+		return ps.pool.view()
 	}
-	return ps.pool.view()
+	ps.given.mu.Lock()
+	defer ps.given.mu.Unlock()
+	return ps.given.earlier
 }
 
 // holds reports whether a transaction must wait, and then whether later ones may pass it.
@@ -68,11 +91,11 @@ func (b *backlog) holds(tx types.Tx) (held, skip bool) {
 	return held, b.ahead
 }
 
-// release takes the number of blocks by which the peer is ahead. It returns the backlog once, if some of it was skipped and may now go.
-func (b *backlog) release(lead int64) (due *poolView) {
+// release takes whether the peer or the chain is ahead. It returns the backlog once, if some of it was skipped and may now go.
+func (b *backlog) release(ahead bool) (due *poolView) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.ahead = lead > 1; b.ahead {
+	if b.ahead = ahead; ahead {
 		return nil
 	}
 	if b.skipped {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/blocksync"
 	"github.com/cometbft/cometbft/libs/log"
@@ -130,4 +131,36 @@ func TestANodeThatLagsOffersItsMempoolToAFurtherPeerOnlyOnceItIsLevel(t *testing
 	level := e.gossiper(e.startPlain(3))
 	level.tell(node, 1)
 	level.expect("early", "late")
+}
+
+func TestWhatANodeThatLagsOffersToItsNextPeer(t *testing.T) {
+	for name, want := range map[string]string{"after a private one": "early", "after the loss of all": "late", "that lags too": "late"} {
+		t.Run(name, func(t *testing.T) {
+			e, node, _ := oneOfFour(t, func(e *embedded) {
+				if name == "after a private one" {
+					e.config.Larkcast.PrivatePeers = []larkcast.Key{e.nodes[1].Key}
+				}
+			})
+			must(t, node.Comet().Mempool().CheckTx([]byte("early"), nil, mempool.TxInfo{}))
+			first, height := e.gossiper(e.startPlain(1)), int64(100)
+			first.tell(node, height)
+			first.expect("early")
+			switch name {
+			case "after the loss of all":
+				time.Sleep(cometbft.StatusPause)
+				first.tell(node, height+1)
+				must(t, first.channels.Stop())
+				nodetest.Until(t, "the peer is gone", func() bool { return node.Comet().Switch().Peers().Size() == 0 })
+			case "that lags too":
+				for _, n := range e.nodes[1:] {
+					node.SawVote(larkcast.Key(n.Validator.PubKey.Bytes()), height)
+				}
+				height = 1
+			}
+			next := e.gossiper(e.startPlain(2))
+			next.tell(node, height)
+			must(t, node.Comet().Mempool().CheckTx([]byte("late"), nil, mempool.TxInfo{}))
+			next.expect(want)
+		})
+	}
 }

@@ -42,6 +42,7 @@ type peers struct {
 	reactors []p2p.Reactor
 	channels []*conn.ChannelDescriptor
 	owners   []p2p.Reactor // of each channel
+	given    given
 	joining  sync.Mutex
 }
 
@@ -215,8 +216,10 @@ func (ps *peers) receive(p *streamPeer, channel byte, data []byte) (err error) {
 	}
 	switch m := m.(type) {
 	case *blocksyncpb.StatusResponse:
+		lead := m.Height - ps.comet.BlockStore().Height()
+		ps.heard(p, lead)
 		p.height.Store(m.Height)
-		if due := p.backlog.release(m.Height - ps.comet.BlockStore().Height()); due != nil {
+		if due := p.backlog.release(lead > 1 || ps.lags()); due != nil {
 			go ps.offerAgain(p, due) // it ends with the peer, as the reactor's own routine does
 		}
 	case *blocksyncpb.BlockResponse, *statesyncpb.SnapshotsResponse:

@@ -15,13 +15,16 @@ import (
 )
 
 // oneOfFour runs consensus on the first of four validators. The test speaks for the others.
-func oneOfFour(t *testing.T) (*embedded, *cometbft.Node, *consensus.State) {
+func oneOfFour(t *testing.T, edits ...func(*embedded)) (*embedded, *cometbft.Node, *consensus.State) {
 	e := embed(t, 4, 4)
 	e.editGenesis(func(g *types.GenesisDoc) {
 		for i := range g.Validators {
 			g.Validators[i].Power = 1 // which CometBFT rounds to a third, so that it needs no peer to leave block sync
 		}
 	})
+	for _, edit := range edits {
+		edit(e)
+	}
 	node := e.run()
 	env, err := node.Comet().ConfigureRPC()
 	must(t, err)

@@ -172,4 +172,5 @@ A third model read these, and wrote none of them. It compared that commit with t
 | The marked tests of a long bar and of a narrow majority have other scenes. | Right: the first runs for longer, and the second has gained a control. |
 | Marks of fixed bugs are gone, and 3094f, 63000189, 25000314fs and 77300033f must pass. | Stricter. The jammed links have the same seeds and load, and the clocks are set back by more steps. |
 | A network of one is not forced, a restored first node has a second case, and the tests' links refuse a message that is too large. | Stricter. |
+| `TestStreamsAreFavouredJustWhileANodeSyncs` runs its second node in the same process. | The same assertions. |
 | Shared helpers, new arguments and new fields of `Backing` | The scenes and limits are the same. |

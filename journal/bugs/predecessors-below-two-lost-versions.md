@@ -34,3 +34,8 @@ The producer now follows them down. It seeks such a block like any missing prede
 In one run they descended from the block 1 that is held, and in the other from a lost one. The runs differ only in block 4's `Parent`, a hash over a body that nobody has.
 The first must confirm. Otherwise any two lost blocks would make the operator replace every number in the window. So the second does, and `TestALostVersionThatNoHeaderNamesIsALostBlock` is expected to fail.
 If a peer has such a block, it spreads like any sibling.
+
+## The checker held the old rule
+
+After the fix, schedule 2111 failed with `false_loss`. Its producer held block 4, whose ancestors 1 to 3 were lost everywhere, and another version of block 1. It named all three as lost, which is true.
+The checker allowed that only for the parent of a held block. It now follows the line down through lost blocks. A version that is to be had, already replaced, or no ancestor of a held block is still a `false_loss`.

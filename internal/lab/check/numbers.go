@@ -93,13 +93,17 @@ func (c *checker) checkReplacement(v *version, earlier []*version) Excuse {
 	n, at := v.signer, v.replaced
 	kept := func(u *version) bool { return n.kept(u).contains(at) }
 	toBeHad := func(u *version) bool { return kept(u) || u.inReach(n).covers(at-deadline, at) }
-	// Beside a version that the node has, what is lost is another, which one of its blocks names as the predecessor.
+	// Beside a version that the node has, what is lost is another, from which one of its blocks descends through lost ones alone.
 	// One replacement mends that.
+	var lostAncestor func(u *version) bool
+	lostAncestor = func(u *version) bool {
+		return !toBeHad(u) && slices.ContainsFunc(c.versions, func(child *version) bool {
+			return child.producer == u.producer && child.Seq == u.Seq+1 && slices.Contains(child.prevs, u.Hash) && (kept(child) || lostAncestor(child))
+		})
+	}
 	lostParent := func(u *version) bool {
 		mended := slices.ContainsFunc(earlier, func(r *version) bool { return r.replaced < at && u.before(r) && kept(r) })
-		return !toBeHad(u) && !mended && slices.ContainsFunc(c.versions, func(child *version) bool {
-			return child.producer == u.producer && child.Seq == u.Seq+1 && slices.Contains(child.prevs, u.Hash) && kept(child)
-		})
+		return !mended && lostAncestor(u)
 	}
 	if slices.ContainsFunc(earlier, kept) && slices.ContainsFunc(earlier, lostParent) {
 		return Unreachable

@@ -19,6 +19,7 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/cometbft"
 	"github.com/larkcast/larkcast/cometbft/internal/testnet"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -134,8 +135,13 @@ func TestANodeThatLagsOffersItsMempoolToAFurtherPeerOnlyOnceItIsLevel(t *testing
 }
 
 func TestWhatANodeThatLagsOffersToItsNextPeer(t *testing.T) {
-	for name, want := range map[string]string{"after a private one": "early", "after the loss of all": "late", "that lags too": "late"} {
+	for name, want := range map[string]string{
+		"after a private one": "early", "after the loss of all": "late", "that lags too": "late", "after a sudden pause": "late", "one block ahead": "late",
+	} {
 		t.Run(name, func(t *testing.T) {
+			if name == "after a sudden pause" || name == "one block ahead" {
+				knownbug.Expect(t, `the peer got "early"`)
+			}
 			e, node, _ := oneOfFour(t, func(e *embedded) {
 				if name == "after a private one" {
 					e.config.Larkcast.PrivatePeers = []larkcast.Key{e.nodes[1].Key}
@@ -149,12 +155,16 @@ func TestWhatANodeThatLagsOffersToItsNextPeer(t *testing.T) {
 			case "after the loss of all":
 				time.Sleep(cometbft.StatusPause)
 				first.tell(node, height+1)
+				fallthrough
+			case "after a sudden pause":
 				must(t, first.channels.Stop())
 				nodetest.Until(t, "the peer is gone", func() bool { return node.Comet().Switch().Peers().Size() == 0 })
 			case "that lags too":
 				for _, n := range e.nodes[1:] {
 					node.SawVote(larkcast.Key(n.Validator.PubKey.Bytes()), height)
 				}
+				fallthrough
+			case "one block ahead":
 				height = 1
 			}
 			next := e.gossiper(e.startPlain(2))

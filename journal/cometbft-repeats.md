@@ -22,6 +22,6 @@ Only the first and the chosen ones were built.
 
 ## What is left
 
-A node with no peer ahead of it offers a new one everything, as the own layer does after a reconnection.
+A node that has lost all peers offers the next one what it took from 2 to 4 s before it last heard one, and [may repeat that](bugs/reoffers-commit-twice.md).
 If a node that lags has such a peer, and the chain loses a transaction that it was given, that waits until the node has caught up.
 A post within two bytes of `max_tx_bytes` has no room for the mark, and an earlier release drops the mark.

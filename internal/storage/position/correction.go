@@ -22,9 +22,9 @@ func corrects(b, other Block) bool {
 	return !b.Rejected && other.Rejected && b.Hash == other.Hash && (b.Label != other.Label || b.Replaces != other.Replaces)
 }
 
-// relabels is corrects without the verdict on the other header. Of two, it holds for the replacement, or else for the greater label.
+// relabels is corrects without the verdict on the other header. Of two, it holds for the replacement, or else for the one that was saved later.
 func relabels(b, other Block) bool {
-	later := b.Replaces && !other.Replaces || b.Replaces == other.Replaces && b.Label > other.Label
+	later := b.Replaces && !other.Replaces || b.Replaces == other.Replaces && b.Serial > other.Serial
 	return !b.Rejected && b.Hash == other.Hash && b.Label != other.Label && later
 }
 

@@ -214,6 +214,11 @@ func (r *retention) recordEnds(h *history, passed []*entry) {
 func (h *history) beside(end *block.Header, seq uint64) position.Link {
 	below, _ := slices.BinarySearch(h.forks, end.Seq)
 	above, _ := slices.BinarySearch(h.forks, seq)
+	if seq > end.Seq { // the roundest number is the likeliest anchor
+		for seq&(seq-1) > end.Seq {
+			seq &= seq - 1
+		}
+	}
 	isChild := func(next *entry) bool { return next.Header.Prev == end.Hash }
 	if seq <= end.Seq || h.firstLacking(end.Seq) <= seq || below < above || slices.ContainsFunc(h.versions(end.Seq+1), isChild) {
 		return position.Link{}

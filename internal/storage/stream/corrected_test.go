@@ -4,7 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -36,4 +38,24 @@ func TestANewLabelDoesNotRepeatABlockThatCameAsAccepted(t *testing.T) {
 		}
 		expect(t, stream.Follow(s, readerOf(t, judged).place()), "")
 	}
+}
+
+func TestOfTwoReplacementsTheLaterLabelIsTheCorrection(t *testing.T) {
+	replacement := func(label string) store.Item {
+		return signed(2, otherBytes(2, 2), withHeader(2, func(h *block.Header) { h.Label, h.Replaces = label, true }))[1]
+	}
+	wantRight := func(t *testing.T, earlier, later string) {
+		first, rejected := signed(1)[0], replacement("wrong")
+		rejected.Rejected = true
+		s := storeWith(t, first, replacement(earlier), replacement(later))
+		events := expect(t, stream.Follow(s, readerOf(t, []store.Item{first, rejected}).place()), "conflict(a2)? +a2'?")
+		if got := events[1].Header.Label; got != "right" {
+			t.Errorf("the reader gets the label %q", got)
+		}
+	}
+	t.Run("saved last", func(t *testing.T) { wantRight(t, "wrong", "right") })
+	t.Run("saved first", func(t *testing.T) {
+		knownbug.Expect(t, "the reader gets the label")
+		wantRight(t, "right", "wrong")
+	})
 }

@@ -145,3 +145,16 @@ func TestASiblingsGapComesAtAnyDepthAndOnEachResumeUntilItIsAccepted(t *testing.
 		})
 	}
 }
+
+func TestATakenSiblingHidesNoGapOfADeeperOne(t *testing.T) {
+	sibling := func(seq uint64) store.Item {
+		return signed(int(seq), otherBytes(seq, seq), withHeader(seq, relabelled))[seq-1]
+	}
+	taken := append(signed(30), sibling(29))
+	place, s := readerOf(t, taken).place(), storeWith(t, append(taken, sibling(13))...)
+	st.Must(t, s.Prune(st.Retention))
+	f := stream.Follow(s, place)
+	lastEvent(f)
+	setGone(s, st.Alice, 31)
+	expect(t, f, "gap(a13-13)")
+}

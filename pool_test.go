@@ -70,17 +70,23 @@ func TestEveryNodeGetsBlocksWithKnownTransactionsWhateverItsPool(t *testing.T) {
 	for _, m := range net.StartAll() {
 		streams = append(streams, follow(t, m, ""))
 	}
-	for i, d := range drafts {
+	// A block can outrun its list, so the blocks go on until each pool has been used.
+	counters := map[string]*nodetest.Member{"blocks_with_head_start": warm, "drop_wrong_known_bytes": poisoned, "drop_list_pool_busy": hanging}
+	zero, published := maps.Clone(counters), 0
+	defer func() { t.Logf("after %d blocks these are zero: %v", published, slices.Collect(maps.Keys(zero))) }()
+	nodetest.Until(t, "each pool has been used", func() bool {
+		d := drafts[published%len(drafts)]
+		d.Body = append(nodetest.Random(400), d.Body[400:]...) // no pool has the first transaction
 		_, err := net.Members[0].PublishDraft(nodetest.Context(t), d)
 		must(t, err)
+		published++
 		for _, blocks := range streams {
-			expect(t, blocks, uint64(i+1), d.Body)
+			expect(t, blocks, uint64(published), d.Body)
 		}
-	}
-	for name, m := range map[string]*nodetest.Member{"blocks_with_head_start": warm, "drop_wrong_known_bytes": poisoned, "drop_list_pool_busy": hanging} {
-		if counterOf(t, m, name) == 0 {
-			t.Errorf("%s is zero", name)
-		}
+		maps.DeleteFunc(zero, func(name string, m *nodetest.Member) bool { return counterOf(t, m, name) > 0 })
+		return published >= len(drafts) && len(zero) == 0
+	})
+	for name, m := range counters {
 		if n := counterOf(t, m, "drop_bad_encoding") + counterOf(t, m, "drop_forged_shred"); n > 0 {
 			t.Errorf("the node with %s has blamed others %d times", name, n)
 		}

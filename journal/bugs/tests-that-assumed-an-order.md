@@ -24,3 +24,7 @@ Those two.
 ## Cost
 
 None.
+
+## A third
+
+`TestEveryNodeGetsBlocksWithKnownTransactionsWhateverItsPool` failed once under `-race`: the node with a poisoned pool had used it for none of seven blocks. A head start is only a race with the push. It now publishes until each pool has been used, and checks every block as before.

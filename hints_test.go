@@ -55,23 +55,30 @@ func TestHintsPassAGuardAndOutliveNoAbandonedDraft(t *testing.T) {
 	net.StartAll()
 	guarded, body := larkcast.Draft{Producer: larkcast.Key(keys[0][32:])}, nodetest.Random(500_000)
 
-	w := begun(t, producer, guarded, body[:400_000])
-	awaitCount(t, reader, "hints_received", 1)
-	if _, err := reader.Fetch(larkcast.BlockID{Producer: guarded.Producer, Seq: 1}); err == nil {
-		t.Error("a hint was taken for a block")
-	}
-	_, err = w.Write(body[400_000:])
-	must(t, err)
-	if wantBody(t, reader, sealed(t, w), body); countOf(reader, "known_bytes") != 400_000 {
+	// A block can outrun the outline that names its hints, so the blocks go on until one has not.
+	var blocks uint64
+	nodetest.Until(t, "bytes have come from hints", func() bool {
+		blocks, body = blocks+1, nodetest.Random(len(body))
+		w := begun(t, producer, guarded, body[:400_000])
+		awaitCount(t, reader, "hints_received", blocks)
+		if _, err := reader.Fetch(larkcast.BlockID{Producer: guarded.Producer, Seq: blocks}); err == nil {
+			t.Error("a hint was taken for a block")
+		}
+		_, err = w.Write(body[400_000:])
+		must(t, err)
+		wantBody(t, reader, sealed(t, w), body)
+		return countOf(reader, "known_bytes") > 0
+	})
+	if countOf(reader, "known_bytes") != 400_000 {
 		t.Errorf("%d bytes came from hints", countOf(reader, "known_bytes"))
 	}
 
-	w = begun(t, producer, guarded, nodetest.Random(len(body)-1))
-	awaitCount(t, reader, "hints_received", 2)
+	w := begun(t, producer, guarded, nodetest.Random(len(body)-1))
+	awaitCount(t, reader, "hints_received", blocks+1)
 	w.Abandon()
 	id := sealed(t, begun(t, producer, guarded, body[1:]))
-	if wantBody(t, reader, id, body[1:]); id.Seq != 2 {
-		t.Errorf("the second block is number %d", id.Seq)
+	if wantBody(t, reader, id, body[1:]); id.Seq != blocks+1 {
+		t.Errorf("the block after %d is number %d", blocks, id.Seq)
 	}
 
 	w = begun(t, producer, larkcast.Draft{Producer: larkcast.Key(keys[1][32:])}, body)

@@ -1,4 +1,4 @@
-# Two tests passed only if things happened in their usual order
+# Tests passed only if things happened in their usual order
 
 **Found by** a developer, a model.
 
@@ -25,6 +25,8 @@ Those two.
 
 None.
 
-## A third
+## Two more
 
 `TestEveryNodeGetsBlocksWithKnownTransactionsWhateverItsPool` failed once under `-race`: the node with a poisoned pool had used it for none of seven blocks. A head start is only a race with the push. It now publishes until each pool has been used, and checks every block as before.
+
+`TestHintsPassAGuardAndOutliveNoAbandonedDraft` got no bytes from its one block's hint in 3 runs of 80, at a load of 150. It likewise goes on until a block has used its hint.

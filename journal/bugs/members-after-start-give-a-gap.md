@@ -33,5 +33,12 @@ After such a change, a new stream or consumer waits for a round trip, or for 1.5
 
 Another tester (a model) listed the key just after a restart, when the node had no contacts to wait for. The wait now also lasts until the start has heard its peers (`TestANewStreamWaitsForAKeyThatIsListedJustAfterARestart`).
 
-**Open** if the key is added to the network file during the stop, and the reader comes before the node is ready. `TestANewStreamWaitsForAKeyThatWasListedDuringAStop` is expected to fail.
-The store does not record which keys its last run listed. To wait for every key without a header would hold up new streams after each restart, for 10 s on a node without peers. Left to try: store a sum of the lists.
+## During a stop
+
+The gap still came if the key was added to the network file during a stop, since nothing said which keys the last run had listed.
+To wait for every key without a header would hold up new streams after each restart, for 10 s on a node without peers.
+
+The heads now have a sum of the keys, from when peers had told where all their histories begin. A start with another sum takes each key without a header for newly listed.
+The sum goes with the next write of the heads, so it costs no sync. A crash before that, or a store of an earlier release, costs one needless wait.
+
+`TestANewStreamWaitsForAKeyThatWasListedDuringAStop` failed without it. `TestANewStreamWaitsForAKeyThatTheLastRunListedAndCouldNotAskAbout` and `TestARestartWithTheSameKeysHoldsUpNoNewStream` guard both sides of the rule.

@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -16,9 +18,8 @@ func (c *Chain) SetNetwork(n *network.Network) {
 	c.limiter.Reprice(c.node.Network.Limits, n.Limits)
 	if !sameProducers(c.node.Network, n) {
 		c.readiness.ListsChanged()
-		if c.listsUnknown(n) {
-			defer c.bases.LocateListed()
-		}
+		keys := keysOf(n)
+		defer c.locate(sumOf(keys), c.node.Network.Unlisted(keys))
 	}
 	c.node.Network = n
 	c.heads.CompareClosed()
@@ -36,14 +37,39 @@ func (c *Chain) SetNetwork(n *network.Network) {
 	c.heads.AdoptListed()
 }
 
-// listsUnknown reports whether new lists add a key of which the node has no header, after it has settled where histories begin.
-func (c *Chain) listsUnknown(next *network.Network) bool {
-	keys := slices.Concat(next.Producers, next.Former)
-	for _, r := range next.Retired {
+// locateAtOpen is locate for the keys that were listed during a stop. The store has only a sum of the earlier ones, so any may be new.
+func (c *Chain) locateAtOpen() {
+	keys := keysOf(c.node.Network)
+	if sum := sumOf(keys); sum != c.node.Store.Located() {
+		c.locate(sum, keys)
+	}
+}
+
+// locate follows a change to lists with a sum. If the node had settled where histories begin, and has no header of an added key, it asks again.
+func (c *Chain) locate(sum uint64, added []ident.Key) {
+	c.bases.NoteLists(sum)
+	unknown := func(key ident.Key) bool { return c.node.Store.Latest(key) == nil }
+	if (c.node.Store.Begun() || c.readiness.Located()) && slices.ContainsFunc(added, unknown) {
+		c.bases.LocateListed()
+	}
+}
+
+// keysOf returns the keys whose histories a network has.
+func keysOf(n *network.Network) []ident.Key {
+	keys := slices.Concat(n.Producers, n.Former)
+	for _, r := range n.Retired {
 		keys = append(keys, r.Key)
 	}
-	unknown := func(key ident.Key) bool { return c.node.Store.Latest(key) == nil }
-	return (c.node.Store.Begun() || c.readiness.Located()) && slices.ContainsFunc(c.node.Network.Unlisted(keys), unknown)
+	return keys
+}
+
+// sumOf does not depend on the order of the keys.
+func sumOf(keys []ident.Key) (sum uint64) {
+	for _, key := range keys {
+		hash := sha256.Sum256(key[:])
+		sum += binary.BigEndian.Uint64(hash[:])
+	}
+	return sum
 }
 
 func sameProducers(a, b *network.Network) bool {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -44,11 +43,33 @@ func TestANewStreamWaitsForAKeyThatIsListedJustAfterARestart(t *testing.T) {
 
 func TestANewStreamWaitsForAKeyThatWasListedDuringAStop(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "and a gap: true")
 	wantNoGapAfterListing(t, func(n *node) {
 		n.world.setNetwork(nil, n.rejoinWithOneProducer())
 		n.restart(nil)
 	})
+}
+
+func TestANewStreamWaitsForAKeyThatTheLastRunListedAndCouldNotAskAbout(t *testing.T) {
+	t.Parallel()
+	wantNoGapAfterListing(t, func(n *node) {
+		n.world.setNetwork(nil, n.rejoinWithOneProducer())
+		n.world.isolate(n.index)
+		n.restart(nil)
+		n.world.run(6 * time.Minute)
+		n.world.isolate()
+		n.restart(nil)
+	})
+}
+
+func TestARestartWithTheSameKeysHoldsUpNoNewStream(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 2)
+	n := w.nodes[4]
+	w.isolate(n.index)
+	n.restart(nil)
+	if _, settled := stream.Origin(n.Store); !settled {
+		t.Error("streams wait for keys that have never published")
+	}
 }
 
 func wantNoGapAfterListing(t *testing.T, list func(*node)) {

@@ -158,7 +158,7 @@ A third model read these, and wrote none of them. It compared that commit with t
 | The random test of the store's division has no upper bound for a closed key's earlier blocks, unless it outgrew its share. | It follows the rule, whose cost is a known issue. It now demands those blocks, and still keeps an eighth free. |
 | `TestASiblingThatExpiresUnreadIsAGap` ends the search first. | Right: a gap needs the peers' answers. It now demands the exact events. |
 | A lineage has 25 characters, and the row "another hash" uses a released one. | As exact. A new test demands that today's is refused. |
-| `false_loss` follows a held block's ancestors down through lost ones, for schedule 2111. | Right: each on the way must be out of reach, and one replacement still ends the excuse. As read, the longer line had no story. |
+| `false_loss` follows a held block's ancestors down through lost ones, for schedule 2111. | Right: each on the way must be out of reach, and one replacement still ends the excuse. `TestAnAncestorIsLostOnlyThroughLostBlocks` now has the longer line. |
 | 151101475f became open. 77102800 and its test were mended, and are open again. | Honest marks. The first was in no test, and the second's fix was undone. |
 
 ### As strict, or stricter

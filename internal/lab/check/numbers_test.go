@@ -342,3 +342,36 @@ func TestBesideAHeldVersionOnlyAnUnreplacedPredecessorCanBeLost(t *testing.T) {
 		}, falseLoss},
 	})
 }
+
+// lostTwice is a split whose standby has gone on for two blocks from its rival. At 20 s the rival rots everywhere,
+// and its successor on some nodes.
+func lostTwice(w *world, nodes ...int) split {
+	s := lateRival(w)
+	next := s.successor()
+	s.confirm(12500 * ms)
+	w.plan.Slots = append(w.plan.Slots, plan.Slot{At: 15 * sec, Producer: standby, Size: size, Seed: 101})
+	last := &block.Header{Producer: next.Producer, Seq: 6, Prev: next.Hash, Hash: sha256.Sum256(w.plan.Slots[6].Body())}
+	w.nodes[standby].Offered(15*sec, 6, last.Hash)
+	w.nodes[standby].Confirmed(15500*ms, 6, record.BlockOf(last))
+	for i := range w.nodes {
+		w.arrive(i, last, 15*sec)
+		flip := fault(plan.BitRot, 20*sec, 0, i)
+		w.suffer(flip, flip)
+		var left []record.Block
+		for _, h := range []*block.Header{w.headers[1], w.headers[2], w.headers[3], w.headers[4], next, last} {
+			if h != next || !slices.Contains(nodes, i) {
+				left = append(left, record.BlockOf(h))
+			}
+		}
+		w.nodes[i].Holds(20*sec, left)
+	}
+	return s
+}
+
+func TestAnAncestorIsLostOnlyThroughLostBlocks(t *testing.T) {
+	all := []int{0, 1, 2, 3, 4, 5, 6, standby}
+	tell(t, []story{
+		{"the block between is lost everywhere", func(w *world) { lostTwice(w, all...).replaceAt(35 * sec) }, nil},
+		{"a peer has it", func(w *world) { lostTwice(w, all[1:]...).replaceAt(35 * sec) }, breaks(check.FalseLoss)},
+	})
+}

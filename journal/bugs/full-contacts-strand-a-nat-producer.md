@@ -21,11 +21,23 @@ A pending publish is the lesser bug, so the fix is gone.
 [Each contact stood for one replica](../alternatives/stand-in-receipts.patch): itself, or else one that it had named. No key counted twice, and stand-ins counted only beside the receipts that had come since the last request.
 That passed the first tester's scripts. A second tester then [had a machine counted twice](late-stand-in-counts-twice.md), so it is gone too.
 
-**Open.** A new salt for each round of stand-ins is left to try. It must not disturb the requests in parts, which use the salt for the same purpose.
+## Fix
+
+Each contact stands for one replica again, but the receipts now prove that their keys were in use at one moment. A late block is asked about in rounds, each with a salt of its own.
+A key counts only if the producer had heard of it before it drew the salt, and it has answered that salt. A machine's old key cannot answer a salt that was drawn after its new one was heard, so no delay counts it twice.
+The salt of the ordinary requests and their parts is left alone.
+
+A new salt alone, which was the idea left to try, is not enough for two reasons. A relay can delay the request as well as the receipt, so that both of a machine's keys answer one salt.
+And a receipt carries only a sample, which is the same for every salt if the body is all zeros. So a round also needs a sample that no earlier request had.
+
+## Cost
+
+The first such block is confirmed after about 4.5 s, and later ones after 3 s. A producer behind NAT whose block is 2.8 s late reads it once more for each round, and has up to `confirmations` + 3 contacts relay each request.
+A block whose bytes are nearly all alike gets no round, and waits for a later block's confirmation. The wire is unchanged.
 
 ## Test
 
-`TestContactsThatCannotSaveABlockRelayReceiptsToAProducerBehindNAT` and schedule 77102800 are expected to fail.
+`TestContactsThatCannotSaveABlockRelayReceiptsToAProducerBehindNAT`, `TestStandInsKeepUpWithASteadyProducer` and schedule 77102800. `TestNoDelayOfReceiptsMakesAStandInCountTwice` replays every receipt of an old key.
 `TestAContactThatIsNamedByARelayCannotStandForAnotherReplicaToo` and `TestAReplicaBehindRelaysThatGetsANewKeyCountsOnce` hold the next try to what the first got wrong.
 
 ## A producer that reaches one node

@@ -12,7 +12,7 @@ A contact that could not save paused for 5 s with a replica's receipt in hand. T
 
 ## Fix
 
-[Stand-ins](full-contacts-strand-a-nat-producer.md) are undone. A pending publish is the lesser bug.
+[Stand-ins](full-contacts-strand-a-nat-producer.md) were undone, since a pending publish is the lesser bug. They have since come back, with rounds that no late receipt can enter.
 
 ## Test
 
@@ -24,4 +24,4 @@ To remember the keys that were displaced at their addresses misses a replica tha
 
 ## Cost
 
-Such a producer stays pending while too few of its contacts can save, as in `f7e2ce67`.
+Until then such a producer stayed pending while too few of its contacts could save, as in `f7e2ce67`.

@@ -263,7 +263,6 @@ func besideFullDisks(t *testing.T) *world {
 
 func TestContactsThatCannotSaveABlockRelayReceiptsToAProducerBehindNAT(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "not within 10s: the block is confirmed")
 	w := besideFullDisks(t)
 	p := w.nodes[0].answer(w.body(100), 0)
 	w.wantCopiesWhenConfirmed(p, p.Header)

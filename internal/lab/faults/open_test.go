@@ -32,8 +32,6 @@ var openSchedules = map[string]check.Kind{
 	"59300037f": check.Slow,
 	// A key moves away from a node with a slow disk. The drafts left there wait until that node has saved all that the other signs.
 	"67287": check.Slow,
-	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
-	"77102800": check.Slow,
 	// A producer returns with a block that never left it, and is a node's only peer. So all peers have long held it.
 	"151101475f": check.Slow,
 	// The only holder of old blocks stops corrupting them. They have long been awaited, so their age counts against a node at once.

@@ -122,6 +122,7 @@ func (ks *Keys) askAfresh(p *publisher, b *pending) {
 		}
 		b.confirm.Salt = ks.node.Env.Rand.Uint64()
 		b.sample, b.wait = replica.SampleOf(body, b.confirm.Salt), 0
+		b.samples, b.round = append(b.samples, b.sample), nil
 		ks.requestReceipts(p, b)
 	})
 }

@@ -112,6 +112,7 @@ type publisher struct {
 	topAtStart   uint64         // the highest number in the store when this run began
 	topAtPublish uint64         // the highest number when this run last saved a block of its own, which a replacement lies below
 	savers       []*peer.Peer   // the latest few that have sent their own receipts
+	heardOf      []ident.Key    // the latest replicas in rounds of stand-ins
 	covered      wire.Stretch   // the highest one below a confirmed block's own
 	unfound      unfound
 	forgone      uint64       // the operator does without the skipped blocks up to this number

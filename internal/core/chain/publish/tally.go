@@ -60,9 +60,9 @@ func (t *tally) heldBesides(relay ident.Key) bool {
 	return slices.ContainsFunc(t.direct, func(r holder) bool { return r.key != relay })
 }
 
-// hasFrom reports whether a peer has sent its own receipt.
-func (t *tally) hasFrom(p *peer.Peer) bool {
-	return slices.ContainsFunc(t.direct, func(r holder) bool { return r.key == p.Key })
+// holds reports whether a peer has sent its own receipt.
+func (t *tally) holds(key ident.Key) bool {
+	return slices.ContainsFunc(t.direct, func(r holder) bool { return r.key == key })
 }
 
 // claimed returns how many replicas there are if every relay is honest.
@@ -90,8 +90,7 @@ func (t *tally) counted(trusted func(relay ident.Key) bool) int {
 	witnesses := 0
 	for relay, named := range t.relayed {
 		// A relay that lacks the block, and has named only other relays, may just be passing on a liar's word.
-		holds := slices.ContainsFunc(t.direct, func(r holder) bool { return r.key == relay })
-		if holds || slices.ContainsFunc(named, func(key ident.Key) bool { return t.relayed[key] == nil }) {
+		if t.holds(relay) || slices.ContainsFunc(named, func(key ident.Key) bool { return t.relayed[key] == nil }) {
 			witnesses++
 		}
 	}
@@ -99,4 +98,30 @@ func (t *tally) counted(trusted func(relay ident.Key) bool) int {
 		return t.claimed()
 	}
 	return t.believing(trusted)
+}
+
+// withStandIns returns how many replicas there are if each peer stands for one: itself, or else one that it has named.
+// No key counts twice, whether as a peer or as a stand-in.
+func (t *tally) withStandIns() int {
+	standsFor, tried := map[ident.Key]ident.Key{}, map[ident.Key]bool{}
+	var match func(relay ident.Key) bool // finds a stand-in, and may give the relay that had it another
+	match = func(relay ident.Key) bool {
+		for _, key := range t.relayed[relay] {
+			if tried[key] || t.holds(key) || t.relayed[key] != nil {
+				continue
+			}
+			tried[key] = true
+			if other, taken := standsFor[key]; !taken || match(other) {
+				standsFor[key] = relay
+				return true
+			}
+		}
+		return false
+	}
+	for relay := range t.relayed {
+		if clear(tried); !t.holds(relay) {
+			match(relay)
+		}
+	}
+	return len(t.direct) + len(standsFor)
 }

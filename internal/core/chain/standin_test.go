@@ -1,0 +1,75 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// Every receipt that the replica gave under its old key comes again and again, through each relay.
+func TestNoDelayOfReceiptsMakesAStandInCountTwice(t *testing.T) {
+	t.Parallel()
+	for _, varied := range []int{0, 1, 100} { // with few different bytes, salts share their samples
+		for after := 2 * time.Second; after < 8*time.Second; after += 700 * time.Millisecond {
+			w := besideFullDisks(t)
+			producer, wiped := w.nodes[0], w.nodes[4]
+			w.nodes[5].alter = fetchNothing
+			var late []wire.Message
+			wiped.alter = func(m wire.Message) wire.Message {
+				if m.Type() == wire.TypeReceipt {
+					late = append(late, m)
+				}
+				return m
+			}
+			p := producer.answer(append(w.body(varied), make([]byte, 100-varied)...), 0)
+			w.run(after)
+			wiped.alter = nil
+			wiped.restartWithNewKey()
+			for range 150 {
+				for _, m := range late {
+					producer.receive(w.nodes[2], m)
+					producer.receive(w.nodes[3], m)
+				}
+				w.run(100 * time.Millisecond)
+			}
+			if p.Confirmed || !wiped.holds(p.Header) {
+				t.Errorf("with %d varied bytes and a new key after %v, the block is confirmed: %v", varied, after, p.Confirmed)
+			}
+		}
+	}
+}
+
+func TestStandInsKeepUpWithASteadyProducer(t *testing.T) {
+	t.Parallel()
+	w := besideFullDisks(t)
+	var all []*chain.Progress
+	for range 120 {
+		all = append(all, w.nodes[0].answer(w.body(100), 0))
+		w.run(250 * time.Millisecond)
+	}
+	w.run(5 * time.Second)
+	for _, p := range all {
+		if !p.Confirmed {
+			t.Fatalf("block %d is pending", p.Header.Seq)
+		}
+	}
+}
+
+func TestAContactThatFindsRoomCountsDuringARoundOfStandIns(t *testing.T) {
+	t.Parallel()
+	w := besideFullDisks(t)
+	w.nodes[4].kill()
+	w.nodes[5].kill()
+	p := w.nodes[0].answer(w.body(100), 0)
+	if w.run(10 * time.Second); p.Confirmed {
+		t.Fatal("the block is confirmed with one copy")
+	}
+	w.nodes[2].alter = nil
+	if w.run(20 * time.Second); p.Confirmed {
+		t.Fatal("the block is confirmed with two copies")
+	}
+	w.nodes[3].alter = nil
+	w.wantCopiesWhenConfirmed(p, p.Header)
+}

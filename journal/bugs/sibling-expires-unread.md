@@ -38,13 +38,28 @@ An independent tester (a model) showed three holes on real processes. `TestASibl
 
 A reader that is away for longer than the retention can now be stopped by a key that has published nothing but a sibling. So can one that stores no sibling's position, if it resumes after the key has been idle for that long.
 
+## On a node that never saved it
+
+A node that was down for a sibling's whole life, or came later, has only a peer's record. That may be of a block that never left its producer, so it gave only a `conflict`.
+We had called this beyond a fix, and the tester broke that argument: peers know that they saved the block, and can say so.
+
+The node now polls its contacts. Once most say that the block was saved, or one of its sentries does, the record counts as its own, and it says so in turn. They also name the block beside it.
+The position notes what it lacks before the answers are in, since a reader that catches up soon loses the anchors that prove it.
+
+I weighed two cheaper rules and built neither. With as many witnesses as confirm a block, a few liars could stop readers with the public header of any lost block.
+With most of a sample of eight, a quarter of the contacts would win one poll in 37, and polls repeat.
+
+`TestASiblingThatCameAndExpiredWhileTheReadersNodeWasDownIsAGap` and `TestAValidatorLearnsFromANewSentryThatAnExpiredSiblingWasSaved` fail without the poll. `TestAMinorityMakesNoGapOfABlockThatNeverLeftItsProducer` guards the other side.
+`TestAConfirmedSiblingThatExpiredOnOtherNodesIsAGap` had the same input as the test that forbids a gap, so it now also gives the store the poll's result.
+
+A poll is 19 bytes to each contact, and 17 or so back for each record. A node begins at most one a second, and repeats a vain one ever more seldom, down to every 15 minutes. Without such a record it sends nothing.
+
 ## What is left
 
 | the reader gets | if | why |
 | --- | --- | --- |
 | A `conflict` | Its position names neither the sibling's number nor that later block. | The sibling may be its own ancestor (`TestAnExpiredSiblingIsNoGapIfAPeerKeepsItOrTheReaderMayHaveHadIt`). To rule that out for every position, a node would have to keep every expired header. |
-| A `conflict` | Its node has only a peer's record. | The record may be of a block that never left its producer, and a gap would stop every reader of the network (`TestAnExpiredSiblingThatTheNodeNeverSavedIsNoGap`). |
-| Nothing | Its node never saved the sibling, and no header proves the fork. | Peers do not pass such a record on, since they may be showing the main line. |
+| A `conflict` | Half of its node's contacts do not know that the sibling was saved, or run an earlier release. | A minority of liars would say the same (`TestAConfirmedSiblingThatOnlyAMinorityHasSavedIsAGap`, expected to fail). |
+| Nothing | Its node never saved the sibling, and no header proves the fork. | Peers do not pass such a record on, since they may be showing the main line (`TestAnUncontestedSiblingThatExpiredOnOtherNodesIsTold`, expected to fail). |
 
-We had called the last two beyond a fix, and the tester broke that argument: peers know that they saved the block, and could say so. That is left to try.
-It needs a flag on the wire, and a poll of several peers, so that one liar stops no reader. `TestAConfirmedSiblingThatExpiredOnOtherNodesIsAGap` is expected to fail.
+The same poll could vouch for the last kind, which is left to try. A node would first have to hear of it, and such records cannot count in the digest while earlier releases refuse them.

@@ -56,6 +56,8 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 		c.forks.OnAsk(from, m)
 	case *wire.End:
 		c.forks.OnEnd(from, m)
+	case *wire.SavedEnds:
+		c.forks.OnSaved(from, m)
 	}
 }
 

@@ -6,11 +6,13 @@ import "github.com/larkcast/larkcast/internal/proto/block"
 const (
 	TypeAskEnds Type = typeRetired + 1 + iota
 	TypeEnd
+	TypeSavedEnds
 )
 
 func init() {
 	register[AskEnds]()
 	register[End]()
+	register[SavedEnds]()
 }
 
 // AskEnds asks for the receiver's records of a producer's expired branch ends, apart from those that the sender has.
@@ -31,6 +33,25 @@ type End struct {
 	Until uint64 // the highest number that was known when it expired
 }
 
+// SavedEnds asks which of a producer's expired branch ends the receiver knows to have been saved, or answers that.
+type SavedEnds struct {
+	Producer Producer
+	Salt     uint64
+	Back     bool // it is the answer
+	Ends     []SavedEnd
+}
+
+// SavedEnd is one of those.
+type SavedEnd struct {
+	Print uint64 // of the salt, and of the block's number and hash
+	// Beside, unless it is zero, is the number of a later block that does not descend from it, and Lineage is that block's.
+	Beside  uint64
+	Lineage block.Ref
+}
+
+// Type implements Message.
+func (*SavedEnds) Type() Type { return TypeSavedEnds }
+
 // Type implements Message.
 func (*AskEnds) Type() Type { return TypeAskEnds }
 
@@ -49,4 +70,15 @@ func (m *End) code(c *coder) {
 	varint(c, &m.Last)
 	varint(c, &m.Top)
 	varint(c, &m.Until)
+}
+
+func (m *SavedEnds) code(c *coder) {
+	u64(c, &m.Producer)
+	u64(c, &m.Salt)
+	c.flags(&m.Back)
+	list(c, &m.Ends, func(c *coder, e *SavedEnd) {
+		u64(c, &e.Print)
+		varint(c, &e.Beside)
+		u64(c, &e.Lineage)
+	})
 }

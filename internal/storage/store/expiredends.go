@@ -32,6 +32,8 @@ type ExpiredEnd struct {
 	Learned bool `json:"learned,omitempty"`
 	// Rejected says so instead if its application had refused the block.
 	Rejected bool `json:"rejected,omitempty"`
+	// Attested says of a Learned record that most peers know its block to have been saved.
+	Attested bool `json:"attested,omitempty"`
 	// Beside is a block of the number Top, as that was here, that does not descend from the end. It is zero if the node could not tell.
 	Beside position.Link `json:"beside,omitzero"`
 }
@@ -48,8 +50,12 @@ func (e ExpiredEnd) Position() Position {
 	return Position{Producer: e.Header.Producer, Seq: e.Header.Seq, Hash: e.Header.Hash}
 }
 
-// SavedHere reports whether this node has saved and accepted the record's block. A header that only stands for an end has no Until.
-func (e ExpiredEnd) SavedHere() bool { return e.Until != 0 && !e.Learned && !e.Rejected }
+// WasSaved reports whether this node or most peers have saved the record's block, and this one has not refused it.
+// A range has no Until, nor has a header that only stands for an end.
+func (e ExpiredEnd) WasSaved() bool { return e.Attested || e.Until != 0 && !e.Learned && !e.Rejected }
+
+// Unattested reports whether only peers can tell that, and have yet to.
+func (e ExpiredEnd) Unattested() bool { return e.Last == 0 && e.Learned && !e.Attested }
 
 // Fingerprint covers what nodes come to agree on.
 func (e ExpiredEnd) Fingerprint() uint32 {
@@ -90,7 +96,7 @@ func (all ExpiredEnds) With(e ExpiredEnd) ExpiredEnds {
 	ends := slices.Clone(all)
 	if i := slices.IndexFunc(ends, func(known ExpiredEnd) bool { return known.Last == 0 && byBlock(known, e) == 0 }); i >= 0 && e.Last == 0 {
 		ends[i].Top, ends[i].Until = max(ends[i].Top, e.Top), max(ends[i].Until, e.Until)
-		ends[i].Beside = cmp.Or(ends[i].Beside, e.Beside)
+		ends[i].Beside, ends[i].Attested = cmp.Or(ends[i].Beside, e.Beside), ends[i].Attested || e.Attested
 	} else {
 		ends = append(ends, e)
 	}
@@ -120,6 +126,7 @@ func (s *Store) ExpiredEnds(producer ident.Key) (_ ExpiredEnds, sum uint32) {
 }
 
 // EndsToTell is ExpiredEnds with the ends that came after their numbers had been pruned. No header proves those forks, so peers are not told of them.
+// The sum also changes when a record is attested.
 func (s *Store) EndsToTell(producer ident.Key) (_ ExpiredEnds, sum uint32) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -128,7 +135,7 @@ func (s *Store) EndsToTell(producer ident.Key) (_ ExpiredEnds, sum uint32) {
 	for _, e := range h.reused.all {
 		all = all.With(e)
 	}
-	return all, h.ends.sum + h.reused.sum
+	return all, h.ends.sum + h.reused.sum + h.attestations
 }
 
 // KnowsBlock reports whether a header's body is held, or has a record of its own.
@@ -149,7 +156,37 @@ func (s *Store) LearnExpiredEnd(e ExpiredEnd, rejected bool) {
 		e.Learned, e.Rejected = unsaved && !rejected, unsaved && rejected
 		h.ends.add(e)
 		s.index.touch(h)
+		s.index.noteUnattested(e)
 	})
+}
+
+// AttestExpiredEnd says that the block of a Learned record was saved elsewhere. The block beside it may be zero. The next Prune writes that.
+func (s *Store) AttestExpiredEnd(end Position, beside position.Link) {
+	s.update(func() {
+		h := s.index.edit(end.Producer)
+		for _, e := range h.ends.all {
+			if e.Last == 0 && e.Learned && e.Position() == end && (!e.Attested || cmp.Or(e.Beside, beside) != e.Beside) {
+				e.Attested, e.Beside = true, beside
+				h.ends.add(e)
+				h.attestations++
+				s.index.touch(h)
+			}
+		}
+	})
+}
+
+// TakeUnattested returns the producers that have got an Unattested record since the last call. The caller polls its peers.
+func (s *Store) TakeUnattested() (producers []ident.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	producers, s.index.unattested = s.index.unattested, nil
+	return producers
+}
+
+func (x *index) noteUnattested(ends ...ExpiredEnd) {
+	if slices.ContainsFunc(ends, ExpiredEnd.Unattested) && !slices.Contains(x.unattested, ends[0].Header.Producer) {
+		x.unattested = append(x.unattested, ends[0].Header.Producer)
+	}
 }
 
 // expiredEnds is what a history has of them.
@@ -264,6 +301,7 @@ func (x *index) loadEnds(stored []storedEnd, of func(*history) *expiredEnds) {
 	if len(all) == 0 {
 		return
 	}
+	x.noteUnattested(all...)
 	if ends := of(x.edit(all[0].Header.Producer)); !ends.changed { // a peer's record may have come during the write
 		*ends = expiredEnds{all: all, sum: all.Sum(), stored: all}
 	}

@@ -11,7 +11,7 @@ import (
 // A sibling that comes and expires while its reader is away leaves no hole in the numbers. So a stream tells a conflict
 // for each record of the store's that the position has not settled, and has the block fetched if a peer still keeps it.
 // A record is settled once the reader has been told of it, or is known to have had its block.
-// If the node had saved the block, and the position proves that the reader lacks it, a search in vain ends in a gap.
+// If the node or most peers had saved the block, and the position proves that the reader lacks it, a search in vain ends in a gap.
 
 // expired is what a lane has to do about those.
 type expired struct {
@@ -44,7 +44,7 @@ func (f *Follower) noteExpired(l *lane, first bool) {
 		switch {
 		case l.Settled(e.ID()):
 			l.Settle(e.ID()) // so that those of records that have merged are forgotten first
-			if first && (l.Seq <= e.Until || l.isOwed(e)) {
+			if first && (l.Seq <= e.Until || l.isOwed(e)) || e.Attested && l.isOwed(e) {
 				l.seek(e) // an earlier stream may have closed before the block came
 			}
 		case e.Rejected && !e.Learned && !first && !wasAhead: // it stays unsettled, so the next stream tells of it
@@ -126,8 +126,9 @@ func (l *lane) seek(e store.ExpiredEnd) {
 	}
 }
 
+// isOwed also judges a record that may yet be attested, so that the mark remembers what its anchors prove now.
 func (l *lane) isOwed(e store.ExpiredEnd) bool {
-	return e.Last == 0 && e.SavedHere() && l.Lacks(e.Header, e.Beside)
+	return (e.WasSaved() || e.Unattested()) && l.Lacks(e.Header, e.Beside) && e.WasSaved()
 }
 
 // expiredConflict tells of the next such end.

@@ -91,20 +91,37 @@ func TestAnExpiredSiblingIsNoGapIfAPeerKeepsItOrTheReaderMayHaveHadIt(t *testing
 
 // It may never have left its producer, and a peer's word must not stop every reader.
 func TestAnExpiredSiblingThatTheNodeNeverSavedIsNoGap(t *testing.T) {
-	expect(t, afterAPeersRecord(t), "conflict(a2)")
+	_, f := afterAPeersRecord(t, memfs.New())
+	expect(t, f, "conflict(a2)")
 }
 
 func TestAConfirmedSiblingThatExpiredOnOtherNodesIsAGap(t *testing.T) {
-	knownbug.Expect(t, "the stream says")
-	expect(t, afterAPeersRecord(t), "conflict(a2) gap(a2-2)")
+	s, f := afterAPeersRecord(t, memfs.New())
+	s.AttestExpiredEnd(st.After(fork[0]), position.Link{})
+	expect(t, f, "conflict(a2) gap(a2-2)")
 }
 
-func afterAPeersRecord(t *testing.T) *stream.Follower {
-	s := storeWith(t, alice[:2]...)
+func TestASiblingThatIsAttestedAfterItsConflictIsAGapAfterARestartToo(t *testing.T) {
+	disk := memfs.New()
+	s, f := afterAPeersRecord(t, disk)
+	st.Save(t, s, 2*st.Retention, st.Chain(st.Alice, 60)[2:]...)
+	lastEvent(f)
+	s.AttestExpiredEnd(st.After(fork[0]), position.Link{})
+	expect(t, f, "gap(a2-2)")
+	st.Must(t, s.Prune(2*st.Retention))
+	s = st.Open(t, disk)
+	setGone(s, st.Alice, 3)
+	gap := expect(t, stream.Follow(s, f.Cursor()), "gap(a2-2)")[0]
+	expect(t, stream.Follow(s, parsed(t, gap.Position(), gap.Lineage())), "")
+}
+
+func afterAPeersRecord(t *testing.T, disk *memfs.FS) (*store.Store, *stream.Follower) {
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, alice[:2]...)
 	st.Must(t, s.Prune(2*st.Retention))
 	s.LearnExpiredEnd(store.ExpiredEnd{Header: fork[0].Header, Rival: alice[1].Header, Top: 2, Until: 2}, false)
 	setGone(s, st.Alice, 3)
-	return stream.Follow(s, reached(t, alice[:2]))
+	return s, stream.Follow(s, reached(t, alice[:2]))
 }
 
 func TestALineageIsRefusedBesideAnotherHash(t *testing.T) {

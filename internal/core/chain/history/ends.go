@@ -28,7 +28,8 @@ type ExpiredForks struct {
 	logs  *logs.Set
 	wants *intake.Wants
 
-	asks logs.Slot[env.Bucket]
+	asks  logs.Slot[env.Bucket]
+	polls []*endPoll // the last one asked is last
 }
 
 // NewExpiredForks returns one that has asked nobody.

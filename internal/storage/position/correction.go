@@ -6,7 +6,8 @@ import "slices"
 // one lineage, so a branch does not say which its reader was handed. A correction is therefore owed until the mark names
 // that very header, by its ref in place of its lineage.
 // Another node's judge may have rejected what this one accepts. So up to the last block that a reader was handed as rejected,
-// any new label counts as a correction.
+// any new label counts as a correction. Only the order of saving says which of two replacements is the new one, and
+// nodes differ in that, so the mark names those that came as rejected.
 
 func acceptedFirst(a, b Block) int {
 	switch {
@@ -29,8 +30,22 @@ func relabels(b, other Block) bool {
 }
 
 func (t *tree) correctedBy(b, other Block) bool {
-	return corrects(b, other) || b.Seq <= t.rejected && relabels(b, other)
+	if corrects(b, other) {
+		return true
+	} else if b.Seq > t.rejected || b.Hash != other.Hash {
+		return false
+	}
+	b, other = t.asHanded(b), t.asHanded(other)
+	return corrects(b, other) || relabels(b, other)
 }
+
+// asHanded returns a block as rejected if the mark remembers that it came so.
+func (t *tree) asHanded(b Block) Block {
+	b.Rejected = b.Rejected || b.Replaces && slices.Contains(t.had, rejectedID(b))
+	return b
+}
+
+func rejectedID(b Block) uint32 { return ^uint32(refOf(b.Ref())) }
 
 func (t *tree) findCorrections(v *view) {
 	for i := range v.blocks {
@@ -61,6 +76,9 @@ func (t *tree) nameHeader(b Block, on *branch, versions []Block) {
 	}
 	if slices.ContainsFunc(versions, alike) {
 		t.had = putFirst(t.had, Position{b.Producer, b.Seq, b.Hash}.checksum(), maxHad)
+	}
+	if b.Rejected && b.Replaces {
+		t.had = putFirst(t.had, rejectedID(b), maxHad)
 	}
 	if slices.ContainsFunc(versions, func(other Block) bool { return t.correctedBy(b, other) }) {
 		t.branches = append(t.branches, on.upTo(b.Seq, b.Ref()))

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -52,10 +51,11 @@ func TestOfTwoReplacementsTheLaterLabelIsTheCorrection(t *testing.T) {
 		if got := events[1].Header.Label; got != "right" {
 			t.Errorf("the reader gets the label %q", got)
 		}
+		reversed, judged := storeWith(t, first, replacement(later), replacement(earlier)), storeWith(t, first, rejected, replacement("right"))
+		for _, s := range []*store.Store{s, reversed, judged} {
+			expect(t, stream.Follow(s, stream.Cursor{events[1].Mark}), "")
+		}
 	}
 	t.Run("saved last", func(t *testing.T) { wantRight(t, "wrong", "right") })
-	t.Run("saved first", func(t *testing.T) {
-		knownbug.Expect(t, "the reader gets the label")
-		wantRight(t, "right", "wrong")
-	})
+	t.Run("saved first", func(t *testing.T) { wantRight(t, "right", "wrong") })
 }

@@ -52,8 +52,10 @@ type Consumer struct {
 	taken map[ident.Key]position.Taken
 	// verified has, for this run, the highest block whose header, from a peer, has matched a mark.
 	verified map[ident.Key]position.Witness
-	// traces has, for this run, how far peers' headers have led down from the marks.
+	// traces has how far peers' headers have led down from the marks.
 	traces map[ident.Key]position.Traces
+	// partings has those of the traces that a snapshot keeps, by producer. The lock of the small files guards it.
+	partings []position.Parting
 	// moved is when the last of the marks came.
 	moved time.Duration
 	// created is zero if an earlier release made the consumer.
@@ -115,6 +117,13 @@ func (c *Consumer) Verify(h *block.Header, published, now time.Duration, node No
 	return traced
 }
 
+func (c *Consumer) findPartings(node Node) (partings []position.Parting) {
+	for _, producer := range slices.SortedFunc(maps.Keys(c.traces), ident.Key.Compare) {
+		partings = append(partings, c.traces[producer].Partings(node.Evidence(producer).History)...)
+	}
+	return partings
+}
+
 // Astray reports whether the consumer stands above held blocks, at one that may be of another network or branch.
 func (c *Consumer) Astray(producer ident.Key, node Node) bool {
 	m, evidence := c.marks[producer], node.Evidence(producer)
@@ -148,6 +157,7 @@ func (c *Consumer) move(to, fallbacks []position.Mark, at time.Duration) {
 			delete(c.taken, m.Producer)
 			delete(c.verified, m.Producer)
 			delete(c.traces, m.Producer)
+			c.partings = slices.DeleteFunc(c.partings, func(p position.Parting) bool { return p.Lowest.Producer == m.Producer })
 		}
 		c.marks[m.Producer] = m
 		delete(c.fallbacks, m.Producer)
@@ -279,7 +289,8 @@ func (all Set) After(a Ack) Set {
 	all = maps.Clone(all)
 	before := all[a.name]
 	all[a.name] = newConsumer()
-	all[a.name].created = before.created
+	all[a.name].created, all[a.name].partings = before.created, slices.Clone(before.partings)
+	maps.Copy(all[a.name].traces, before.traces)
 	maps.Copy(all[a.name].marks, before.marks)
 	maps.Copy(all[a.name].fallbacks, before.fallbacks)
 	all.Apply(a)

@@ -118,3 +118,33 @@ func (ts Traces) branches(history History) (parts []*branch) {
 	}
 	return parts
 }
+
+// Parting is a trace that has met a held block beside its branch. Peers may not show its headers again, so it outlives the run.
+type Parting struct {
+	Lowest *block.Header `json:"-"`
+	// From and Ref name the block from which it has come down.
+	From uint64 `json:"from"`
+	Ref  uint64 `json:"ref"`
+	// First is the lowest number of the branch, and Floor the lowest in doubt.
+	First uint64 `json:"first"`
+	Floor uint64 `json:"floor"`
+}
+
+// Partings returns the traces that are.
+func (ts Traces) Partings(history History) (partings []Parting) {
+	for _, tr := range ts.all {
+		h := tr.lowest
+		beside := func(b Block) bool {
+			return b.Seq == h.Seq && b.Lineage != h.Lineage() || b.Seq < h.Seq && !h.Follows(b.Header)
+		}
+		if h != nil && slices.ContainsFunc(history.Between(h.Seq-1, h.Seq), beside) {
+			partings = append(partings, Parting{h, tr.from.seq, uint64(tr.from.ref), tr.of.first, tr.floor})
+		}
+	}
+	return partings
+}
+
+// Resume adds the trace of a Parting.
+func (ts *Traces) Resume(p Parting) {
+	ts.all = append(ts.all, trace{of: &branch{low: p.First, first: p.First}, from: anchor{p.From, ref(p.Ref)}, lowest: p.Lowest, floor: p.Floor})
+}

@@ -185,6 +185,45 @@ func wantKeptFromAnotherBranch(t *testing.T, age time.Duration) {
 	wantEqual(t, "the count of unread blocks", s.Count(st.Alice), 10)
 }
 
+func TestAFullStoreRemembersWhereItsReadersBranchParts(t *testing.T) {
+	for _, lowest := range []uint64{9, 10, 11} { // the last header that peers show
+		disk, chain := memfs.New(), largeChain(10)
+		s, other := small(t, disk), slices.Concat(chain[:8], st.Extend(st.After(chain[7]), "another branch", 93))
+		for i := 8; i < len(other); i++ {
+			other[i].Header.Parent = other[i-1].Header.Lineage()
+		}
+		prune := func(s *store.Store, now time.Duration) {
+			s.SetPeersRanges(map[ident.Key]store.PeersRange{st.Alice: {Last: 101}})
+			st.Must(t, s.Prune(now))
+		}
+		st.Must(t, s.Consumers.Create("app", nil))
+		st.Save(t, s, time.Second, chain...)
+		st.Must(t, s.Consumers.Ack("app", st.Taken("", other[:100]...)))
+		prune(s, time.Minute)
+		for seq := uint64(100); seq >= lowest; seq-- {
+			s.Verify(other[seq-1].Header, 0, time.Minute)
+		}
+		if lowest == 9 {
+			st.Must(t, s.Close())
+		} else {
+			prune(s, time.Minute)
+			st.Must(t, s.Consumers.Ack("app", st.Taken("", other...)))
+		}
+		for range 2 {
+			disk = disk.Clone()
+			s = small(t, disk)
+			s.Verify(other[99].Header, 0, 0)
+			prune(s, 3*st.Retention)
+			if !s.Has(chain[8].Header) || !s.Has(chain[9].Header) {
+				t.Fatalf("traced to block %d, it holds only %v after a restart", lowest, s.Ranges(st.Alice))
+			}
+		}
+		st.Must(t, s.Consumers.Ack("app", st.Taken("", append(other, chain[8:]...)...)))
+		prune(s, 4*st.Retention)
+		wantEqual(t, "the count of blocks once all are read", s.Count(st.Alice), 0)
+	}
+}
+
 func TestAFullStoreRemembersWhenItsConsumerAcknowledged(t *testing.T) {
 	disk, chain := memfs.New(), largeChain(40)
 	s := small(t, disk)

@@ -28,6 +28,8 @@ type Block struct {
 	Archived bool
 	// Unasked says that it is Archived, but came inside the window and for no reader.
 	Unasked bool
+	// Last says that it is Archived, has the highest number that its key is known to have used, and has not expired.
+	Last bool
 	// Reused says that its number has expired here, and it has not. The reader may have taken the version that is gone.
 	Reused bool
 	// Expired says that it was past the retention already when it was saved.

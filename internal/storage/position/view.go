@@ -30,6 +30,7 @@ type verdict struct {
 	hidden bool
 	// doubtful says that a hidden block is owed if those never come. That leaves out the ones which a reader
 	// began after, and archived ones that a reader asked for: one stream that reads an archive would repeat it to all the others.
+	// The key's last block stands for those, since a reader that takes it has its parents sought.
 	doubtful bool
 }
 
@@ -77,7 +78,7 @@ func (t *tree) judge(history History, first, last uint64, near ...uint64) *view 
 	for i := range v.blocks {
 		b := &v.blocks[i]
 		b.hidden = b.unproven && !b.taken && !b.parted && !v.contested(b.Seq) && !t.sought(v, b)
-		b.doubtful = b.hidden && (!b.Archived || b.Unasked) && (b.Seq > t.began || b.beyond && !t.open())
+		b.doubtful = b.hidden && (!b.Archived || b.Unasked || b.Last) && (b.Seq > t.began || b.beyond && !t.open())
 		if b.corrects && b.taken && !t.tookCorrected(v, b) || b.guessed && !slices.Contains(t.had, Position{b.Producer, b.Seq, b.Hash}.checksum()) {
 			b.taken, b.unproven = false, true
 		}

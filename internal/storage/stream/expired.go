@@ -109,6 +109,13 @@ func (f *Follower) expiredLatest(l *lane) (_ store.ExpiredEnd, ok bool) {
 	return end, h != nil && h.Seq <= l.Seq && h.Seq < f.store.Base(l.Producer) && !l.Settled(end.ID())
 }
 
+// unsureLatest is expiredLatest if the lane is too far ahead to name any block there.
+// A base further up is a checkpoint's, so the header is then not the key's last.
+func (f *Follower) unsureLatest(l *lane) (_ store.ExpiredEnd, ok bool) {
+	end, ok := f.expiredLatest(l)
+	return end, ok && end.Header.Seq+1 == f.store.Base(l.Producer) && l.Unsure(end.Header)
+}
+
 // miss has an end told.
 func (f *Follower) miss(l *lane, e store.ExpiredEnd) {
 	f.untold = append(f.untold, e)
@@ -154,6 +161,7 @@ func (f *Follower) expiredConflict() (Event, bool) {
 
 // seekVersions has the blocks fetched that a lane has passed and lacks: its missed ends, and the parents of its branches.
 // Where the node began above a branch's lowest block, that is fetched first, to name the parent.
+// So is the key's last block, if the node began after it and the reader stands far above: its own branch may be lost.
 func (f *Follower) seekVersions(l *lane) {
 	if l.Began() < l.Seq && f.store.Leases.Spared(l.Producer, l.Seq) {
 		f.store.Leases.WantSiblings(l.Producer)
@@ -165,6 +173,9 @@ func (f *Follower) seekVersions(l *lane) {
 		if f.store.Leases.Spared(l.Producer, seq) {
 			children = append(children, store.Position{Producer: l.Producer, Seq: seq})
 		}
+	}
+	if end, ok := f.unsureLatest(l); ok && f.store.Leases.Spared(l.Producer, end.Header.Seq) {
+		children = append(children, end.Position())
 	}
 	if all := slices.Concat(l.expired.sought, parents, children); len(all) > 0 {
 		open := f.store.Leases.WantVersions(f.versions, all...)

@@ -150,8 +150,7 @@ func (f *Follower) beginWait(l *lane) {
 
 // awaitLatest is the same wait for blocks that have all expired, so that a possible conflict is all that can come.
 func (f *Follower) awaitLatest(l *lane) {
-	// A base further up is a checkpoint's, so the header is not the key's last.
-	if end, ok := f.expiredLatest(l); ok && end.Header.Seq+1 == f.store.Base(l.Producer) && l.Unsure(end.Header) {
+	if end, ok := f.unsureLatest(l); ok {
 		deadline := f.waits.beginBeyond(end.Position()) + f.store.Grace()/2
 		if !f.over(l, deadline) {
 			f.enlist(l)

@@ -5,7 +5,7 @@
 ## How it shows
 
 A reader has taken over eight blocks of a branch that is then lost everywhere. Its key has others confirmed in their place, and falls idle below the reader's number. Those come after 15 minutes.
-They do not come at all while the key stays there if they lie before the reader's start, or below its node's checkpoint.
+They do not come at all while the key stays there if they lie before the reader's start, or below its node's checkpoint and a block that no peer has.
 
 ## Why no rule ends it
 
@@ -27,3 +27,12 @@ Each passed the test of its bug, and repeated blocks of a key that never forked.
 Before the reader's start the second run is worse still: it would get the history that it chose to do without.
 
 A second reader (a model) found that the proof stands for a partition, but both patches failed with none. **Left to try:** seek the missing headers, and hand the blocks over, marked, once the search would give a gap. That repeats only where no peer in reach has the headers, and a marked repeat is better than a miss.
+
+## Below a checkpoint
+
+A node whose checkpoint was the key's last block held nothing to hand over. Its reader got only a `possible` conflict, though every peer had the eight confirmed blocks.
+The node now fetches that last block for a reader far above it, and holds it back like any other. A reader that takes it has its parents fetched, down to one that an anchor names.
+What a slow stream reads still comes to no other, since only that one block counts.
+
+`TestAReaderWhoseBranchIsLostGetsTheOtherFromBelowItsNodesCheckpoint` failed without it, and `TestAReaderFarAboveItsNodesCheckpointGetsNoRepeats` guards the other side.
+It costs the fetch of one block. If such a node stays ready and cut off from the reader's blocks for 15 minutes, it now repeats those above the anchor, marked, as a node without a checkpoint does.

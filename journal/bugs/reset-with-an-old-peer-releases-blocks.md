@@ -26,11 +26,13 @@ That needs no room on the disk. Blocks that a branch reaches are released with p
 
 ## Why the rest is beyond a fix
 
-**Still open** if no peer has shown the headers in between since the node started, and the reader's branch is the younger one, or the peer has only its last header, with no age (`TestAPositionFarAheadOnAYoungerBranchReleasesNothingOnAFullNode`).
+**Still open** if no peer has shown the headers in between, and the reader's branch is the younger one, or the peer has only its last header, with no age (`TestAPositionFarAheadOnAYoungerBranchReleasesNothingOnAFullNode`).
 
 Take two runs. In both a node holds blocks 1 to 10, which fill its disk, and is away beyond the retention while a reader goes on to 100 elsewhere. In the second, that reader's 9 and 10 are other versions. The headers from 11 on have expired everywhere, and a lineage is a hash, so the node sees the same in both. If it keeps the blocks, it stays full in the first run, which is plain use: an application that acknowledges on every node and reads from one. If it drops them, it loses two in the second.
 
-That argument leaves out a node that has walked a branch down, and restarts after the headers have expired. It forgets what it found. Left to try: store the lowest header with the consumer.
+That argument left out a node that had walked a branch down, and restarted after the headers had expired. It forgot what it had found, and dropped all ten blocks.
+A walk that has met a held block beside its branch is now stored with the consumer, by the next pruning or stop (`TestAFullStoreRemembersWhereItsReadersBranchParts`).
+That takes one more snapshot of the consumers, with one header for each such branch. If it fails, later snapshots leave it out, so that it keeps no acknowledgement off a full disk.
 
 ## Cost
 

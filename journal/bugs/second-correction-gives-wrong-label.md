@@ -14,12 +14,13 @@ Of two replacements with one body, the greater label counted as the later.
 
 The one that the node saved later does.
 
-**Still open** on a node that has saved them in the other order. The position would have to name the header that was rejected, which is left to try.
+That still failed on a node that had saved them in the other order. So the position now names each replacement that came as `rejected`, among the 16 blocks that it has had.
+For that reader any node treats that header as rejected.
 
 ## Test
 
-`TestOfTwoReplacementsTheLaterLabelIsTheCorrection`. Its case `saved first` is expected to fail.
+`TestOfTwoReplacementsTheLaterLabelIsTheCorrection`. Its case `saved first` failed without the second part.
 
 ## Cost
 
-None.
+Four bytes in the position for each rejected replacement, as for an accepted one.

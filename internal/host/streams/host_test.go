@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,6 +26,14 @@ type node struct {
 	*Host
 	mesh   *meshtest.Node
 	tunnel *tunnel.Tunnel
+	deaf   atomic.Bool // to the packets of streams
+}
+
+func (n *node) Deliver(from *tunnel.Path, data []byte) tunnel.Fate {
+	if n.deaf.Load() {
+		return tunnel.Dropped
+	}
+	return n.Host.Deliver(from, data)
 }
 
 // pair runs a test on two nodes in virtual time.
@@ -41,7 +50,7 @@ func pair(t *testing.T, test func(t *testing.T, a, b *node)) {
 					return nil
 				}
 				n.mesh, n.Host = m, New(Config{Self: m.Key, Do: do, Tunnel: func() *tunnel.Tunnel { return n.tunnel }, Count: m.Env.Add, Offer: func([]string) {}})
-				n.tunnel = tunnel.New(tunnel.Config{Env: m.Env, Overlay: m.Overlay, Uplink: m.Uplink, Busy: func() bool { return false }, Host: n.Host})
+				n.tunnel = tunnel.New(tunnel.Config{Env: m.Env, Overlay: m.Overlay, Uplink: m.Uplink, Busy: func() bool { return false }, Host: n})
 				m.Register(mesh.Service{
 					Families: []wire.Family{wire.FamilyStreams}, Renewed: n.tunnel.Renewed, Closed: n.tunnel.Closed, Flush: n.tunnel.Flush,
 					Handle: func(from *peer.Peer, m wire.Message, _ time.Duration) { n.tunnel.Handle(from, m) },

@@ -157,8 +157,10 @@ func (m *meter) atEnd(id quic.StreamID, more int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	u := m.streams[id]
-	return u != nil && !u.reset && u.end > 0 && u.read+int64(more) == u.end
+	return u != nil && u.endsAt(u.read+int64(more))
 }
+
+func (u *unread) endsAt(offset int64) bool { return !u.reset && u.end > 0 && offset == u.end }
 
 func (m *meter) stream(id quic.StreamID) *unread {
 	if m.streams[id] == nil {

@@ -1,6 +1,7 @@
 package streams
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -19,7 +20,7 @@ const (
 	streamMemory, writeStep = originMemory / MaxStreams * 5 / 6, 64 << 10
 	// A reader tells whenever it has given back tellStep. An end that waits for that asks at every probeAfter, since probes can be lost.
 	tellStep = streamMemory / 5
-	// A probe lists up to maxListed streams, and an end follows maxFollowed. Beyond those the oldest count as read.
+	// A probe lists up to maxListed streams, and an end follows maxFollowed. Beyond those the empty ones count as read, and then the oldest.
 	maxListed, maxFollowed = 64, 256
 	// It also lists the last maxAborted that this end has aborted, so that their writers know whether anything was unread.
 	maxAborted = MaxStreams
@@ -41,6 +42,7 @@ type written struct {
 	size    int64         // once writing has ended, and until then 0
 	moved   chan struct{} // holds a token when a Write should look again
 	aborted bool          // by the peer. One that closes a stream has taken what it wanted.
+	ended   bool          // the peer has said that it has all, and the end too
 }
 
 // progress is how far a stream has been read.
@@ -61,6 +63,7 @@ func signal(c chan<- struct{}) {
 }
 
 // appendProgress appends the lowest stream that this end has not seen, and then each that it still reads or has aborted, with how far it has read.
+// An end that is all that is left to read counts as one byte more.
 func (m *meter) appendProgress(b []byte) []byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -68,7 +71,12 @@ func (m *meter) appendProgress(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(m.unseen))
 	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(m.streams)), func(id quic.StreamID) bool { return m.streams[id].closed })
 	for _, id := range ids[max(0, len(ids)-maxListed):] {
-		b = progress{id, m.streams[id].read}.appendTo(b)
+		u := m.streams[id]
+		read := u.read
+		if u.endsAt(max(read, greetingSize)) {
+			read = u.end + 1
+		}
+		b = progress{id, read}.appendTo(b)
 	}
 	for _, p := range m.aborted {
 		b = p.appendTo(b)
@@ -99,6 +107,7 @@ func (m *meter) onProgress(b []byte) {
 	for id, w := range m.written {
 		if offset, listed := read[id]; listed {
 			w.advance(min(offset, w.framed))
+			w.ended = w.ended || offset > w.framed
 		} else if int64(id) < numbers[0] && (!w.aborted || w.size > 0 && !m.lacks(w)) {
 			delete(m.written, id)
 		}
@@ -126,7 +135,8 @@ func (m *meter) finished(id quic.StreamID, size int64) {
 		return
 	}
 	if m.written[id].size, m.written[id].sent = size, time.Now(); len(m.written) > maxFollowed {
-		delete(m.written, slices.Min(m.owed()))
+		owed := slices.Sorted(slices.Values(m.owed()))
+		delete(m.written, owed[max(0, slices.IndexFunc(owed, func(id quic.StreamID) bool { return m.written[id].size == greetingSize }))])
 	}
 }
 
@@ -175,18 +185,28 @@ func (m *meter) worthWaiting(id quic.StreamID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	w := m.written[id]
-	return w != nil && !w.aborted && (m.lacks(w) || time.Since(w.sent) < settleTime)
+	return w != nil && !w.aborted && !w.ended && (m.peerTells || m.lacks(w) || time.Since(w.sent) < settleTime)
 }
 
 // lacks reports whether the peer lacks bytes of a finished stream, as far as this end can know. The caller holds mu.
-func (m *meter) lacks(w *written) bool { return w.framed < w.size || m.peerTells && w.read < w.size }
+func (m *meter) lacks(w *written) bool {
+	return w.size > greetingSize && (w.framed < w.size || m.peerTells && w.read < w.size)
+}
 
-// unread counts the streams for which Flush answers, and of which the peer lacks bytes.
+// lacksEnd is lacks for the stream's end.
+func (m *meter) lacksEnd(w *written) bool { return w.size > 0 && m.peerTells && !w.ended && !w.aborted }
+
+// unread counts the streams for which Flush answers, and of which the peer lacks bytes or awaits the end.
 func (c *connection) unread() (count int) {
+	cause := context.Cause(c.Context())
+	closed, ok := errors.AsType[*quic.ApplicationError](cause)
+	peerLeft := ok && closed.Remote
 	c.meter.mu.Lock()
 	defer c.meter.mu.Unlock()
 	for _, w := range c.meter.written {
-		if c.pool == "" && c.meter.lacks(w) && (!w.aborted || time.Since(w.sent) < lingerFor) {
+		// A node that has only read does not answer for a peer that fell silent earlier.
+		awaitsEnd := c.meter.lacksEnd(w) && !peerLeft && (cause == nil || w.size > greetingSize)
+		if c.pool == "" && (c.meter.lacks(w) || awaitsEnd) && (!w.aborted || time.Since(w.sent) < lingerFor) {
 			count++
 		}
 	}

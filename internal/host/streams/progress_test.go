@@ -309,3 +309,44 @@ func TestAnEmptyStreamHasItsEndThoughTheWriterHasStopped(t *testing.T) {
 		must(t, err)
 	})
 }
+
+func TestANodeThatStopsDeliversTheEndOfAStreamOrCountsIt(t *testing.T) {
+	for _, size := range []int64{0, 10_000} {
+		for _, outage := range []time.Duration{0, flushWait / 4, 2 * flushWait} {
+			pair(t, func(t *testing.T, a, b *node) {
+				near, far := a.connect(t, b, "sink")
+				_, err := near.Write(make([]byte, size))
+				must(t, err)
+				_, err = io.CopyN(io.Discard, far, size)
+				must(t, err)
+				time.Sleep(keepEvery + time.Second) // so the reader has said that it has all bytes
+				b.deaf.Store(outage > 0)
+				time.AfterFunc(outage, func() { b.deaf.Store(false) })
+				must(t, near.Close())
+				unread := a.Flush()
+				must(t, a.Close())
+				time.Sleep(2 * idleLimit)
+				if _, err := io.ReadAll(far); (err != nil) != (outage > flushWait) || (err != nil) != (unread == 1) {
+					t.Errorf("after %d bytes and an outage of %v, the reader got %v, and Flush gave %d", size, outage, err, unread)
+				}
+			})
+		}
+	}
+}
+
+func TestAReaderThatStopsWithAllBytesIsOwedNoEnd(t *testing.T) {
+	for _, size := range []int64{0, 10_000} {
+		pair(t, func(t *testing.T, a, b *node) {
+			near, far := a.connect(t, b, "sink")
+			_, err := near.Write(make([]byte, size))
+			must(t, err)
+			_, err = io.CopyN(io.Discard, far, size)
+			must(t, err)
+			time.Sleep(keepEvery + time.Second)
+			must(t, errors.Join(b.Close(), near.Close()))
+			if unread := a.Flush(); unread > 0 {
+				t.Errorf("after %d bytes Flush gave %d", size, unread)
+			}
+		})
+	}
+}

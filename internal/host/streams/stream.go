@@ -16,6 +16,9 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
+// greetingSize is the byte with which each direction of a stream begins.
+const greetingSize = 1
+
 var errClosedHere = fmt.Errorf("the stream: %w", net.ErrClosed)
 
 // Addr is a node's key as a net.Addr.
@@ -96,9 +99,9 @@ func (s *Stream) awaitGreeting() error {
 	if s.greeted {
 		return nil
 	}
-	n, err := io.ReadFull(s.stream, make([]byte, 1))
+	n, err := io.ReadFull(s.stream, make([]byte, greetingSize))
 	if s.greeted = err == nil; !s.connection.meter.dialed { // a dial must fail with its cause
-		err = s.orEnd(1, err)
+		err = s.orEnd(greetingSize, err)
 	}
 	return s.account(n, err)
 }
@@ -188,9 +191,6 @@ func (s *Stream) CloseWrite() error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	_ = s.stream.Close() // it fails if the peer reads no more, which a Read then shows
-	if s.size <= 1 {     // only the greeting
-		s.size = 0
-	}
 	c := s.connection
 	c.host.mu.Lock()
 	defer c.host.mu.Unlock()

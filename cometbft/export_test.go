@@ -39,6 +39,13 @@ func SplitNoProposal() {
 // SawVote tells the node that a validator has voted at a height.
 func (n *Node) SawVote(voter larkcast.Key, height int64) { n.chain.sawVote(voter, height) }
 
+// Carriers counts the peers that can take the mempool to the chain.
+func (n *Node) Carriers() int {
+	n.peers.given.mu.Lock()
+	defer n.peers.given.mu.Unlock()
+	return len(n.peers.given.carriers)
+}
+
 // Swap is a search in which a peer is swapped.
 func (n *Node) Swap() { n.peers.refill(true) }
 

@@ -16,7 +16,8 @@ import (
 // Mempools gossip as on CometBFT's own layer, where a user may send a committed transaction again. Only the two things that
 // this package adds are kept from repeating one: the topic, and the swaps of peers. journal/cometbft-repeats.md has the options.
 
-// postField begins a mempool's message whose transaction came by the topic. It is protobuf's field 15, which earlier releases skip.
+// postField begins a mempool's message whose transaction came by the topic, or is offered again and may be committed.
+// It is protobuf's field 15, which earlier releases skip.
 const postField = "\x78\x01"
 
 // postMark follows such a transaction in memory. The mempool keeps the slice that it was given and nothing else of ours,
@@ -31,82 +32,149 @@ func isPost(tx []byte) bool   { return bytes.Equal(tx[len(tx):cap(tx)], postMark
 func (n *Node) freshPosts(txs ...[]byte) (fresh [][]byte) {
 	n.committed.read(n.comet.BlockStore())
 	for _, tx := range txs {
-		if n.committed.has(tx) {
-			continue
+		if !n.committed.has(tx) {
+			fresh = append(fresh, n.marked(tx))
 		}
-		if len(tx)+len(postField) <= n.comet.Config().Mempool.MaxTxBytes { // peers hang up at a longer message
-			tx = asPost(tx)
-		}
-		fresh = append(fresh, tx)
 	}
 	return fresh
 }
 
+// marked makes a transaction a post if it has room for that. Peers hang up at a longer message.
+func (n *Node) marked(tx []byte) []byte {
+	if len(tx)+len(postField) > n.comet.Config().Mempool.MaxTxBytes {
+		return tx
+	}
+	return asPost(tx)
+}
+
+// standing is how far the mempool, which has the blocks that were applied, is behind a peer.
+type standing int
+
+const (
+	untold standing = iota
+	behind          // the peer or the chain
+	near            // it has the blocks that the peer first told of, and the node is within one of it
+	level           // it has all that the peer has stored
+)
+
 // backlog is what the mempool had offered to other peers when one more came, to which CometBFT offers it all again.
 // If the node lags, the chain may have committed it long ago. So it waits until the node has that peer's blocks.
 type backlog struct {
-	mu      sync.Mutex
-	txs     *poolView // nil once nothing waits
-	ahead   bool      // the peer or the chain is known to be
-	skipped bool
+	mu       sync.Mutex
+	txs      *poolView // nil once the node has been level
+	waiting  *poolView // those of them that wait. The others go as posts, which the peer drops if they are committed.
+	mark     func([]byte) []byte
+	standing standing
+	first    int64 // the height that the peer first told
+	skipped  bool  // the peer may have been kept from one of them
 }
 
-// given is the mempool as it was when a peer that leads to the chain was last heard, and the time before. That peer has had the earlier one.
+// given is what the mempool has offered to its carriers: the peers that lead to the chain, and have had the node's blocks.
 type given struct {
-	mu            sync.Mutex
+	mu       sync.Mutex
+	carriers []*streamPeer
+	// The mempool when a carrier was last heard, and the time before. That peer has had the earlier one.
 	earlier, last *poolView
 	at            time.Time
+	lagged        bool // the node, at that time
 }
 
-// heard notes that a peer has told its height.
-func (ps *peers) heard(p *streamPeer, lead int64) {
-	g := &ps.given
+// heard takes the height that a peer has told.
+func (ps *peers) heard(p *streamPeer, height int64) {
+	applied, lags := ps.chain.current()-1, ps.lags()
+	lead := height - ps.comet.BlockStore().Height()
+	// A private peer may have no way to the chain but this node.
+	if lead >= 0 && !ps.comet.Switch().IsPeerUnconditional(p.id) {
+		ps.given.heard(p, ps.pool, lags)
+	}
+	due, now := p.backlog.release(height, applied, lead > 1 || lags)
+	p.height.Store(height)
+	if due != nil {
+		go ps.offerAgain(p, due, now) // it ends with the peer, as the reactor's own routine does
+	}
+}
+
+func (g *given) heard(p *streamPeer, from *pool, lags bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if lead >= 0 && ps.leadsOut(p) && time.Since(g.at) >= statusPause {
-		g.earlier, g.last, g.at = g.last, ps.pool.view(), time.Now()
+	if !p.IsRunning() {
+		return
+	}
+	if !slices.Contains(g.carriers, p) {
+		g.carriers = append(g.carriers, p)
+	}
+	if time.Since(g.at) >= statusPause {
+		g.earlier, g.last, g.at, g.lagged = g.last, from.view(), time.Now(), lags
 	}
 }
 
-// leadsOut is false for a private peer, which may have no way to the chain but this node.
-func (ps *peers) leadsOut(p p2p.Peer) bool { return !ps.comet.Switch().IsPeerUnconditional(p.ID()) }
-
-// offered returns the mempool if a peer can have taken it to the chain, and else what peers had before they were lost.
-func (ps *peers) offered() *poolView {
-	height := ps.comet.BlockStore().Height()
-	if slices.ContainsFunc(ps.comet.Switch().Peers().List(), func(p p2p.Peer) bool { return ps.leadsOut(p) && p.(*streamPeer).GetHeight() > height }) {
-		return ps.pool.view()
+// left takes a peer that has stopped. Nobody knows whether the last carrier got the last transactions.
+// A node that kept up with the chain will soon see that in the blocks, so they wait too. One that lagged may never see it.
+func (g *given) left(p *streamPeer, from *pool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	i := slices.Index(g.carriers, p)
+	if i < 0 {
+		return
 	}
-	ps.given.mu.Lock()
-	defer ps.given.mu.Unlock()
-	return ps.given.earlier
+	if g.carriers = slices.Delete(g.carriers, i, i+1); len(g.carriers) > 0 {
+		return
+	}
+	if g.last = from.view(); !g.lagged {
+		g.earlier = g.last
+	}
 }
 
-// holds reports whether a transaction must wait, and then whether later ones may pass it.
-func (b *backlog) holds(tx types.Tx) (held, skip bool) {
+// offered returns what a carrier can have taken to the chain, and the part of it that must wait.
+func (g *given) offered(from *pool) (txs, waiting *poolView) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.carriers) == 0 {
+		return g.last, g.earlier
+	}
+	txs = from.view()
+	return txs, txs
+}
+
+// admit returns a transaction as the peer may have it. If it must wait, skip says whether later ones may pass it.
+func (b *backlog) admit(tx types.Tx) (_ []byte, held, skip bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	held = b.txs != nil && b.txs.has(tx)
-	b.skipped = b.skipped || held && b.ahead
-	return held, b.ahead
+	if b.txs == nil || !b.txs.has(tx) {
+		return tx, false, false
+	}
+	if b.standing == untold {
+		return nil, true, false
+	}
+	if b.skipped = true; b.waiting != nil && b.waiting.has(tx) {
+		return nil, true, true
+	}
+	return b.mark(tx), false, false
 }
 
-// release takes whether the peer or the chain is ahead. It returns the backlog once, if some of it was skipped and may now go.
-func (b *backlog) release(ahead bool) (due *poolView) {
+// release takes the peer's height. If some of the backlog was skipped, it returns that when the node is first near, and when it is first level.
+func (b *backlog) release(height, applied int64, lags bool) (due *poolView, _ standing) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.ahead = ahead; ahead {
-		return nil
+	if b.standing == untold {
+		b.first = height
 	}
-	if b.skipped {
-		due = b.txs
+	switch {
+	case lags || applied < min(height, b.first):
+		b.standing = behind
+	case applied < height:
+		b.standing, due, b.waiting = near, b.waiting, nil
+	default:
+		b.standing, due, b.waiting, b.txs = level, b.txs, nil, nil
 	}
-	b.txs = nil
-	return due
+	if !b.skipped {
+		due = nil
+	}
+	return due, b.standing
 }
 
 // offerAgain sends the whole mempool if it still has some of a backlog, since what passed that may have been refused for its order.
-func (ps *peers) offerAgain(p *streamPeer, skipped *poolView) {
+func (ps *peers) offerAgain(p *streamPeer, skipped *poolView, at standing) {
 	txs := ps.comet.Mempool().ReapMaxTxs(-1)
 	if !slices.ContainsFunc(txs, skipped.has) {
 		return
@@ -116,7 +184,11 @@ func (ps *peers) offerAgain(p *streamPeer, skipped *poolView) {
 		if now := ps.chain.current(); now != height {
 			height, present = now, ps.pool.view()
 		}
-		if !present.has(txs[0]) || p.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolpb.Txs{Txs: [][]byte{txs[0]}}}) {
+		tx := txs[0]
+		if at != level {
+			tx = ps.marked(tx)
+		}
+		if !present.has(txs[0]) || p.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolpb.Txs{Txs: [][]byte{tx}}}) {
 			txs = txs[1:]
 		} else if !pause(ps.ctx, retryPause) {
 			return

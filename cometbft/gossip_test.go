@@ -19,7 +19,6 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/cometbft"
 	"github.com/larkcast/larkcast/cometbft/internal/testnet"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -126,11 +125,11 @@ func TestANodeThatLagsOffersItsMempoolToAFurtherPeerOnlyOnceItIsLevel(t *testing
 	further.tell(node, 100)
 	submit("late")
 	further.expect("late")
-	further.tell(node, 1)
+	further.tell(node, 0)
 	further.expect("early", "late")
 
 	level := e.gossiper(e.startPlain(3))
-	level.tell(node, 1)
+	level.tell(node, 0)
 	level.expect("early", "late")
 }
 
@@ -139,9 +138,6 @@ func TestWhatANodeThatLagsOffersToItsNextPeer(t *testing.T) {
 		"after a private one": "early", "after the loss of all": "late", "that lags too": "late", "after a sudden pause": "late", "one block ahead": "late",
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name == "after a sudden pause" || name == "one block ahead" {
-				knownbug.Expect(t, `the peer got "early"`)
-			}
 			e, node, _ := oneOfFour(t, func(e *embedded) {
 				if name == "after a private one" {
 					e.config.Larkcast.PrivatePeers = []larkcast.Key{e.nodes[1].Key}
@@ -173,4 +169,23 @@ func TestWhatANodeThatLagsOffersToItsNextPeer(t *testing.T) {
 			next.expect(want)
 		})
 	}
+}
+
+// It may never be level, so what a cut can have swallowed must not wait for that.
+func TestANodeThatLaggedBeforeACutOffersItsLastTransactionsAsPosts(t *testing.T) {
+	e, node, _ := oneOfFour(t)
+	submit := func(tx string) { must(t, node.Comet().Mempool().CheckTx([]byte(tx), nil, mempool.TxInfo{})) }
+	for _, n := range e.nodes[1:] {
+		node.SawVote(larkcast.Key(n.Validator.PubKey.Bytes()), 100)
+	}
+	first := e.gossiper(e.startPlain(1))
+	first.tell(node, 100)
+	submit("sent")
+	first.expect("sent")
+	must(t, first.channels.Stop())
+	nodetest.Until(t, "the peer is gone", func() bool { return node.Carriers() == 0 })
+	submit("unsent")
+	next := e.gossiper(e.startPlain(2))
+	next.tell(node, 100)
+	next.expect(cometbft.PostField+"sent", "unsent")
 }

@@ -210,6 +210,9 @@ func (n *Node) run(env *rpccore.Environment, in *inbox, limits *config.P2PConfig
 	if err := n.watchConsensus(in.stepped); err != nil {
 		return err
 	}
+	if err := n.refillCache(env.StateStore); err != nil {
+		return err
+	}
 	if err := n.comet.Start(); err != nil {
 		return err
 	}

@@ -75,10 +75,11 @@ func (p *streamPeer) send(e p2p.Envelope, write func(byte, []byte) bool) bool {
 	}
 	var prefix []byte
 	if m, ok := e.Message.(*mempoolpb.Txs); ok && len(m.Txs) == 1 { // the reactor sends no batches
-		if held, skip := p.backlog.holds(m.Txs[0]); held {
+		tx, held, skip := p.backlog.admit(m.Txs[0])
+		if held {
 			return skip
 		}
-		if isPost(m.Txs[0]) {
+		if isPost(tx) {
 			prefix = []byte(postField)
 		}
 	}

@@ -148,7 +148,8 @@ func (ps *peers) keep(stream larkcast.PeerConn, outbound bool) {
 		},
 		func(cause any) { offer(broken, cause) }, p2p.MConnConfig(ps.limits))
 	p.channels.SetLogger(ps.log.With("peer", p.key))
-	p.backlog.txs = ps.offered()
+	p.backlog.txs, p.backlog.waiting = ps.given.offered(ps.pool)
+	p.backlog.mark = ps.marked
 	if !ps.join(p) {
 		return
 	}
@@ -160,6 +161,7 @@ func (ps *peers) keep(stream larkcast.PeerConn, outbound bool) {
 	case <-p.Quit(): // a reactor or a swap has removed it
 	}
 	ps.leave(p)
+	ps.given.left(p, ps.pool)
 }
 
 func (ps *peers) join(p *streamPeer) bool {
@@ -216,12 +218,7 @@ func (ps *peers) receive(p *streamPeer, channel byte, data []byte) (err error) {
 	}
 	switch m := m.(type) {
 	case *blocksyncpb.StatusResponse:
-		lead := m.Height - ps.comet.BlockStore().Height()
-		ps.heard(p, lead)
-		p.height.Store(m.Height)
-		if due := p.backlog.release(lead > 1 || ps.lags()); due != nil {
-			go ps.offerAgain(p, due) // it ends with the peer, as the reactor's own routine does
-		}
+		ps.heard(p, m.Height)
 	case *blocksyncpb.BlockResponse, *statesyncpb.SnapshotsResponse:
 		p.supplies.Store(true)
 	case *mempoolpb.Txs:

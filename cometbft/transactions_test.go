@@ -74,17 +74,22 @@ func postAroundARestart(t *testing.T, first string, nodes ...int) {
 }
 
 func TestAPeerBringsNoCommittedTransactionBackAfterARestart(t *testing.T) {
-	sendAroundARestart(t, cometbft.PostField)
+	sendAroundARestart(t, cometbft.PostField, false)
 }
 
-// A restart empties the mempool's cache, as on CometBFT's own layer.
 func TestAPeerBringsNoTransactionFromItsRPCBackAfterARestart(t *testing.T) {
-	knownbug.Expect(t, "the chain has [first first second]")
-	sendAroundARestart(t, "")
+	sendAroundARestart(t, "", false)
 }
 
-func sendAroundARestart(t *testing.T, mark string) {
+// Such a node starts with an empty cache, as on CometBFT's own layer.
+func TestAPeerBringsNoTransactionBackToARestartedNodeThatDiscardsResults(t *testing.T) {
+	knownbug.Expect(t, "the chain has [first first second]")
+	sendAroundARestart(t, "", true)
+}
+
+func sendAroundARestart(t *testing.T, mark string, discard bool) {
 	c := planChain(t, 2, testnet.Plan{Validators: 1})
+	c.nodes[0].Comet.Storage.DiscardABCIResponses = discard
 	c.start(0)
 	c.await(0, 1, nil)
 	lagging := c.plain(1)

@@ -17,7 +17,7 @@ import (
 )
 
 // Consensus is live only if whatever one honest node has seen reaches them all, and a broadcast is sent once.
-// So a node that stalls or lags asks a peer for everything from its own height on. That is the only repair.
+// So a node that stalls or lags asks a peer for everything from its own height on.
 const (
 	catchUpService = "cometbft.catchup.1"
 	// stallTime is how long consensus may stand still before the node asks, and the pause between such requests.

@@ -81,6 +81,19 @@ func (c *chain) sawVote(voter larkcast.Key, height int64) {
 	}
 }
 
+// unheard returns the other members of which the broadcast has brought no vote in the last two heights.
+func (c *chain) unheard(self larkcast.Key) addresses {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	silent := addresses{}
+	for key, highest := range c.members {
+		if key != self && highest < max(1, c.height-2) {
+			silent[[crypto.AddressSize]byte(ed25519.PubKey(key[:]).Address())] = true
+		}
+	}
+	return silent
+}
+
 // frontier returns the highest height that this node or over a third of the voting power has reached. So an honest node has.
 func (c *chain) frontier() int64 {
 	c.mu.Lock()

@@ -13,6 +13,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -76,6 +77,7 @@ type Node struct {
 	databases []dbm.DB
 	servers   []larkcast.Key // of state sync
 	committed committed
+	unheard   atomic.Pointer[addresses] // as the peers were last told
 
 	ctx     context.Context
 	fail    context.CancelCauseFunc

@@ -47,6 +47,7 @@ func (n *Node) watchConsensus(stepped chan<- struct{}) error {
 					if bytes.Equal(e.Vote.ValidatorAddress, address) && !offer(votes, e.Vote) {
 						n.count(&n.stats.Dropped, 1)
 					}
+					n.passOn(e.Vote)
 				case types.EventDataCompleteProposal:
 					offer(complete, struct{}{})
 				default:

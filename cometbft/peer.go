@@ -37,6 +37,7 @@ type streamPeer struct {
 	channels *conn.MConnection
 	height   atomic.Int64
 	backlog  backlog
+	unheard  atomic.Pointer[addresses] // the validators whose votes it asks for
 	removed  atomic.Bool
 	supplies atomic.Bool // it has sent a snapshot or a block
 }
@@ -83,15 +84,23 @@ func (p *streamPeer) send(e p2p.Envelope, write func(byte, []byte) bool) bool {
 			prefix = []byte(postField)
 		}
 	}
-	if w, ok := e.Message.(p2p.Wrapper); ok {
-		e.Message = w.Wrap()
-	}
-	data, err := proto.Marshal(e.Message)
-	if data = slices.Insert(data, 0, prefix...); err != nil || !write(e.ChannelID, data) {
+	data, err := marshal(e.Message)
+	return err == nil && p.write(e.ChannelID, slices.Insert(data, 0, prefix...), write)
+}
+
+func (p *streamPeer) write(channel byte, data []byte, write func(byte, []byte) bool) bool {
+	if !write(channel, data) {
 		return false
 	}
-	p.metrics.PeerSendBytesTotal.With(p.labels(e.ChannelID)...).Add(float64(len(data)))
+	p.metrics.PeerSendBytesTotal.With(p.labels(channel)...).Add(float64(len(data)))
 	return true
+}
+
+func marshal(m proto.Message) ([]byte, error) {
+	if w, ok := m.(p2p.Wrapper); ok {
+		m = w.Wrap()
+	}
+	return proto.Marshal(m)
 }
 
 func (p *streamPeer) labels(channel byte) []string {

@@ -15,6 +15,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/conn"
 	blocksyncpb "github.com/cometbft/cometbft/proto/tendermint/blocksync"
+	consensuspb "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	mempoolpb "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	statesyncpb "github.com/cometbft/cometbft/proto/tendermint/statesync"
 	"github.com/cosmos/gogoproto/proto"
@@ -41,7 +42,7 @@ type peers struct {
 	limits   *config.P2PConfig
 	reactors []p2p.Reactor
 	channels []*conn.ChannelDescriptor
-	owners   []p2p.Reactor // of each channel
+	owners   []p2p.Reactor // of each channel, and nil for that of votes
 	given    given
 	joining  sync.Mutex
 }
@@ -57,6 +58,7 @@ func (n *Node) connectPeers(limits *config.P2PConfig) error {
 			}
 		}
 	}
+	ps.channels, ps.owners = append(ps.channels, new(voteChannel)), append(ps.owners, nil)
 	l, err := n.lark.Listen(peerService)
 	if err != nil {
 		return err
@@ -130,9 +132,15 @@ func (n *Node) providers(ctx context.Context, service string) []larkcast.Key {
 }
 
 // askHeights keeps the peers' heights fresh, since the reactors send nothing to a peer that seems to lag.
+// It also tells them which validators the node does not hear.
 func (n *Node) askHeights() {
-	for _, p := range n.comet.Switch().Peers().List() {
-		p.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: &blocksyncpb.StatusRequest{}})
+	unheard := n.chain.unheard(n.key)
+	n.unheard.Store(&unheard)
+	request, _ := marshal(&blocksyncpb.StatusRequest{}) // it has no field that could fail
+	request = append(encodeUnheard(unheard), request...)
+	for _, peer := range n.comet.Switch().Peers().List() {
+		p := peer.(*streamPeer)
+		p.write(blocksync.BlocksyncChannel, request, p.channels.TrySend)
 	}
 }
 
@@ -140,13 +148,15 @@ func (n *Node) askHeights() {
 func (ps *peers) keep(stream larkcast.PeerConn, outbound bool) {
 	defer stream.Close()
 	p, broken := newStreamPeer(stream.Peer(), outbound, ps.metrics), make(chan any, 1)
+	settings := p2p.MConnConfig(ps.limits)
+	settings.FlushThrottle = min(settings.FlushThrottle, flushLimit(ps.comet.Config().Consensus.TimeoutCommit))
 	p.channels = conn.NewMConnectionWithConfig(stream, ps.channels,
 		func(channel byte, data []byte) {
 			if err := ps.receive(p, channel, data); err != nil {
 				offer[any](broken, err)
 			}
 		},
-		func(cause any) { offer(broken, cause) }, p2p.MConnConfig(ps.limits))
+		func(cause any) { offer(broken, cause) }, settings)
 	p.channels.SetLogger(ps.log.With("peer", p.key))
 	p.backlog.txs, p.backlog.waiting = ps.given.offered(ps.pool)
 	p.backlog.mark = ps.marked
@@ -216,7 +226,13 @@ func (ps *peers) receive(p *streamPeer, channel byte, data []byte) (err error) {
 			return err
 		}
 	}
+	if channel == voteChannel.ID {
+		vote, _ := m.(*consensuspb.Vote)
+		return ps.takePassed(p, vote)
+	}
 	switch m := m.(type) {
+	case *blocksyncpb.StatusRequest:
+		p.unheard.Store(new(decodeUnheard(data)))
 	case *blocksyncpb.StatusResponse:
 		ps.heard(p, m.Height)
 	case *blocksyncpb.BlockResponse, *statesyncpb.SnapshotsResponse:

@@ -22,6 +22,6 @@ Only the first and the chosen ones were built.
 
 ## What is left
 
-A node that has lost all peers offers the next one what it took from 2 to 4 s before it last heard one, and [may repeat that](bugs/reoffers-commit-twice.md).
+[A later fix](bugs/reoffers-commit-twice.md) covers a node that has lost all peers, and no longer takes a lead of one block for level.
 If a node that lags has such a peer, and the chain loses a transaction that it was given, that waits until the node has caught up.
 A post within two bytes of `max_tx_bytes` has no room for the mark, and an earlier release drops the mark.

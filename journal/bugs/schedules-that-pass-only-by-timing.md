@@ -11,8 +11,9 @@
 | 72000930f | A greedy producer's pushes fill the uplinks of all five nodes, which refuse 400 Pulls of one node in 12 s. | open |
 | 99300774f | The main holder's own downlink is slow, and the Pulls wait in it. The block is 0.2 s late. | open |
 | 210200f | Four wiped nodes catch up at once under 9% loss, as in 50379f. | open |
-| 17790fb | After a partition, a node needs 7.3 s for seven blocks from lossy and mute holders. It is unready from 7.2 s, [as it must be](ready-behind-after-partition.md) if it may have heard of them 3 s late. | open |
-| 35044a, 99300450f, 2034 | No block is late. Nodes become ready late. | not traced anew |
+| 17790fb | After a partition, a node needs 7.3 s for seven blocks from lossy and mute holders. It was unready from 7.2 s. | [fixed](unready-for-a-block-that-comes-in-time.md) |
+| 2034 | Peers that had just fetched a sibling counted as having long held it. | [fixed](unready-as-a-corrupt-holder-recovers.md) |
+| 35044a, 99300450f | No block is late. Nodes become ready late. | not traced anew |
 | 81h, 139h, 72000645f, 99300897f | They failed on none of the builds that I tried. | not traced anew |
 
 **Failed attempt.** In 92000053f the slow node was a delegate, and was handed stripes of blocks that it had turned away. I made nodes that are behind the last choice, and then no choice at all.

@@ -1,9 +1,29 @@
 # A node is unready for a block that still comes in time
 
-**Found by** the random schedules 25000170s and 151101475f. **Open:** no fix was built.
+**Found by** the random schedules 17790fb, 25000170s and 151101475f. The first is fixed. **The other two are open.**
 
-Nodes are unready for up to 2 s, for blocks that most of their peers have held for 7 s or more. The blocks then come before the checker would call them late.
+## The large side of a partition: fixed
 
-A node must be unready by the tenth second, and cannot know whether a block will come in the last two. Acting later would risk the wrong answer.
+In 17790fb six of 29 nodes were cut off with the producer. After the heal a node of the large side needed 7.3 s for seven blocks, and was unready for the last 0.1 s.
+Most of its peers had got the last block within that very second.
+
+The cause was the [rule for long-missed blocks](ready-behind-after-partition.md): after 5.5 s, any peer that holds such a block counts. It was made for a node whose table has filled again from the small side, and it applied to all.
+A node that has kept its contacts has a fair sample, and their own word tells it in time.
+
+The 5.5 s now apply only if, since the block was published, the node has been in a start or has missed over a quarter of its contacts. That share is reached even when half were lost and all of those replaced.
+Any other node waits 8.5 s, which is the promised 10 s less the time to hear of the block.
+
+`TestOnlyANodeThatLostManyContactsIsBehindEarlyAfterAPartition` failed before, and holds both times. `TestSchedulesInWhichANodeWasOnceUnreadyTooSoon` holds 17790fb to every rule again.
+
+A longer wait for all nodes was not built: the small side needs its slack, since it may hear of the blocks late. Nor was dropping the rule for the others, whose sample can err too.
+
+## What is left
+
+| schedule | trigger |
+| --- | --- |
+| 25000170s | After a partition, 14 of 18 peers count as having long held four siblings that are 8 to 9.5 s old. The node has their bodies, and its slow disk needs 0.05 s more. |
+| 151101475f | The node's only peer is a producer that has returned with a block which never left it. Its head says that it has long held the block, and the fetch takes over 1.5 s. |
+
+A node must be unready by the tenth second, and cannot know whether a block will come in the last two. Acting later would risk the wrong answer, so no fix was built.
 
 `TestNoNodeIsUnreadyForABlockThatStillComesInTime` is expected to fail.

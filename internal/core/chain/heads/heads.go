@@ -71,6 +71,7 @@ type Memory interface {
 	Juror(r *Row) bool
 	MayBeOutnumbered() bool
 	NoteSigner(p *peer.Peer)
+	OneSidedSince(since env.Time) bool
 	Outnumbered() bool
 	PeersLost() bool
 	Remembers(p *peer.Peer) bool

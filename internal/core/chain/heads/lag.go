@@ -6,8 +6,8 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
-	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // Lag is a producer of which the node lacks blocks that most of the peers that answer have held for long.
@@ -22,8 +22,8 @@ type Lag struct {
 type Share func(holders, respondents int) bool
 
 const (
-	// missedFor is less than SettleTime by the time that it takes to hear of a block once a partition has ended.
-	missedFor = local.SettleTime - local.PollTime
+	// hearingTime is what it takes to hear of a block once a partition has ended.
+	hearingTime = local.PollTime
 )
 
 // Overdue reports whether the node awaits a block that a claim's peer has held for SettleTime, or has no room for it.
@@ -39,14 +39,22 @@ func (tb *Table) Overdue(l *logs.Log, cl *Claim) bool {
 			return w.Owed() && tb.holdsOldSibling(w, cl)
 		}
 		held := cl.LongHeld(w.Header.Seq) || cl.Counted > l.Held()
-		return w.Owed() && tb.wants.Lags(w) && (held || w.Header.Seq <= cl.Through && longMissed(w, tb.node.Now()))
+		return w.Owed() && tb.wants.Lags(w) && (held || w.Header.Seq <= cl.Through && tb.longMissed(w))
 	})
 }
 
-// longMissed reports whether a block was overdue when the node heard of it, and has been awaited for missedFor since.
-// Any peer that holds it counts then, however briefly it has. After a partition most contacts are of the node's
-// own side. They have only just fetched the block, while most of the network has held it all along.
-func longMissed(w *intake.Want, now env.Time) bool { return w.Late() && now-w.Noted >= missedFor }
+// longMissed reports whether a block was overdue when the node heard of it, and may have been in reach for LateAfter since.
+// Any peer that holds it counts then, however briefly it has.
+//
+// A node that has lost many contacts depends on this, and so leaves itself the time for a poll. Most of the contacts that
+// it has now are of its own side. They have only just fetched the block, while most of the network may have held it all along.
+func (tb *Table) longMissed(w *intake.Want) bool {
+	limit := local.LateAfter
+	if tb.memory.OneSidedSince(w.Born) {
+		limit = local.SettleTime
+	}
+	return w.Late() && tb.node.Now()-w.Noted+hearingTime >= limit
+}
 
 // isSibling reports whether the number of an awaited block is held in another version. That a peer holds the number
 // says nothing of such a block.
@@ -61,6 +69,12 @@ func (tb *Table) holdsOldSibling(w *intake.Want, cl *Claim) bool {
 	fewOffer := w.NotYet() && len(w.Holders()) < local.Panel
 	shown := slices.Contains(w.Holders(), cl.Row.Peer) || !fewOffer && tb.logs.ShowsSibling(w.Log, &cl.Head)
 	return tb.node.Now()-max(w.Born, cl.agreed) >= local.SettleTime && shown && !w.LackedBy(cl.Row.Peer)
+}
+
+// rulesOutSiblings reports whether a head's sender holds nothing but one unbroken chain, all of which this node holds too.
+func (tb *Table) rulesOutSiblings(l *logs.Log, h *wire.Head) bool {
+	oneChain := h.Forks == 0 && h.Unlinked == 0 && !h.Gapped
+	return oneChain && h.Through <= l.Through && l.Unlinked == logs.Print{} && !tb.logs.ShowsSibling(l, h)
 }
 
 // Lags returns the lags among some of the rows, by a test of what is overdue. suspected says that at least

@@ -78,7 +78,22 @@ func (mem *Memory) CountSilent() {
 	}
 	mem.waived = mem.waived && mem.outnumbered
 	mem.outnumbered = anyLeft && mem.outnumberedWithout(-env.Never)
+	if mem.readiness.Starting() || anyLeft && mem.missesAQuarter() {
+		mem.oneSided = now
+	}
 }
+
+// missesAQuarter reports whether over a quarter of the contacts are silent. So they are if half have been lost and replaced.
+func (mem *Memory) missesAQuarter() bool {
+	silent := 0
+	for _, c := range mem.contacts {
+		silent += local.One(c.silent)
+	}
+	return 4*silent > len(mem.contacts)
+}
+
+// OneSidedSince reports whether, since a time, the node may have filled its table from the small side of a partition.
+func (mem *Memory) OneSidedSince(since env.Time) bool { return mem.oneSided >= since }
 
 // forgetContacts forgets those that left long ago. Visitors that fell silent by themselves have taken no known
 // signer along, so they are missed for only as long as they had stayed.

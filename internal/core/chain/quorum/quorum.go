@@ -41,6 +41,8 @@ type Memory struct {
 	started     bool // the run's first start has ended
 	outnumbered bool // as of the last tick
 	waived      bool // by the operator, until that ends
+	// oneSided is when the node was last starting, or missed over a quarter of its contacts.
+	oneSided env.Time
 	// unsure says that too few contacts had just been heard, when a peer last doubted it.
 	unsure  bool
 	doubted env.Time

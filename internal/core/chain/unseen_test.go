@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -39,7 +41,6 @@ func TestAStartWaitsForLostBlocksThatAreBeingPublishedAgain(t *testing.T) {
 
 func TestANodeIsBehindThoughItsTableMissesANarrowMajority(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "it is ready without a block that most nodes hold")
 	w := newWorld(t, 15, 1)
 	n := w.nodes[1]
 	n.strangers = 4
@@ -53,5 +54,87 @@ func TestANodeIsBehindThoughItsTableMissesANarrowMajority(t *testing.T) {
 	}
 	if n.Ready() && !n.holds(h) {
 		t.Error("it is ready without a block that most nodes hold")
+	}
+}
+
+// outOfSight gives a block to the last so many of 15 nodes, and has the others defer it. It returns one of those, which knows only two of the holders.
+func outOfSight(t *testing.T, holders int) (w *world, n *node) {
+	w = newWorld(t, 15, 1)
+	n = w.nodes[1]
+	n.strangers = holders - 2
+	w.parted = func(a, b int) bool { return min(a, b) == n.index && max(a, b) >= len(w.nodes)-n.strangers }
+	body := w.body(100)
+	h := w.sign(0, 1, ident.Hash{}, body)
+	for i, other := range w.nodes {
+		if i < len(w.nodes)-holders {
+			other.Validate = always(judge.NotYet)
+		} else {
+			other.push(h, body)
+		}
+	}
+	return w, n
+}
+
+func TestAMajorityOutOfSightCountsInTimeAndOnlyWhileItLasts(t *testing.T) {
+	t.Parallel()
+	w, n := outOfSight(t, 8)
+	w.run(10 * time.Second)
+	n.stays(false, 20*time.Second)
+	for _, holder := range w.nodes[12:] {
+		holder.kill()
+	}
+	w.ready(w.nodes[:12]...)
+	n.stays(true, 20*time.Second)
+}
+
+func TestAMinorityThatSaysItTrailsMakesNoNodeUnready(t *testing.T) {
+	t.Parallel()
+	w, n := outOfSight(t, 2)
+	for _, liar := range w.nodes[7:13] {
+		liar.alter = alterHeads(func(m *wire.Heads) { m.Trails = true })
+	}
+	n.stays(true, 30*time.Second)
+}
+
+func TestPeersThatTrailForABlockWhichTheNodeHoldsDoNotMakeItUnready(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 15, 1)
+	n := w.nodes[7]
+	n.strangers = 5
+	bodies := [][]byte{w.body(100), w.body(100)}
+	first := w.sign(0, 1, ident.Hash{}, bodies[0])
+	for i, other := range w.nodes {
+		if i >= n.index {
+			other.push(first, bodies[0])
+		}
+		if i == 8 {
+			other.push(w.sign(0, 2, first.Hash, bodies[1]), bodies[1])
+		}
+		other.Validate = always(judge.NotYet)
+	}
+	if n.stays(true, 30*time.Second); w.nodes[0].Ready() || w.nodes[8].Store.Count(first.Producer) != 2 {
+		t.Error("the peers are not as far on as intended")
+	}
+}
+
+func TestANodeAmongEarlierReleasesIsBehindThoughItsTableMissesAMajority(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it is ready without a block that most nodes hold")
+	w, n := outOfSight(t, 8)
+	for _, old := range w.nodes {
+		old.alter = alterHeads(func(m *wire.Heads) { m.Trails = false })
+	}
+	if w.run(12 * time.Second); n.Ready() {
+		t.Error("it is ready without a block that most nodes hold")
+	}
+}
+
+// alterHeads returns an alter that changes each Heads.
+func alterHeads(change func(*wire.Heads)) func(wire.Message) wire.Message {
+	return func(m wire.Message) wire.Message {
+		if heads, ok := m.(*wire.Heads); ok {
+			change(heads)
+		}
+		return m
 	}
 }

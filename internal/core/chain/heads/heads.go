@@ -109,6 +109,7 @@ type Readiness interface {
 	NoteFirstAnswer(first *Row)
 	Ready() bool
 	Starting() bool
+	Trails() bool
 }
 
 // Keys is what this package needs of publish.Keys, the keys that sign here.

@@ -82,13 +82,28 @@ func (tb *Table) rulesOutSiblings(l *logs.Log, h *wire.Head) bool {
 //
 // Which nodes behind NAT are peers is chance, and they must not hide a majority of the dialable ones.
 // So enough of those will do too, if over a third of all agree.
+//
+// The table is only a sample, and may miss a majority. So one holder will do, if enough of the other peers share the lag.
 func (tb *Table) Lags(enough Share, among func(*Row) bool, overdue func(*logs.Log, *Claim) bool) (all []Lag, suspected bool) {
-	respondents := tb.Count(among)
+	return tb.lags(enough, among, func(r *Row) bool { return r.sharesLag && among(r) }, overdue)
+}
+
+// OwnLags is CurrentLags by the peers' heads alone. Only these are told to others, so that no two nodes keep each other behind.
+func (tb *Table) OwnLags() []Lag {
+	all, _ := tb.lags(local.OverHalf, tb.answers, func(*Row) bool { return false }, tb.Overdue)
+	return all
+}
+
+func (tb *Table) answers(r *Row) bool { return r.Answers(tb.node.Now()) }
+
+func (tb *Table) lags(enough Share, among, sharing func(*Row) bool, overdue func(*logs.Log, *Claim) bool) (all []Lag, suspected bool) {
+	respondents, sharers := tb.Count(among), tb.Count(sharing)
 	dialable := func(r *Row) bool { return among(r) && tb.node.Table.Dialable(r.Peer) }
 	tally := func(found Lag, holdersAmong func(func(*Row) bool) int) {
 		holders := holdersAmong(among)
 		suspected = suspected || holders > 0 && !found.Greedy
-		if enough(holders, respondents) || local.OverAThird(holders, respondents) && enough(holdersAmong(dialable), tb.Count(dialable)) {
+		shared := holders > 0 && sharers > 0 && enough(sharers-holdersAmong(sharing), respondents-holders)
+		if shared || enough(holders, respondents) || local.OverAThird(holders, respondents) && enough(holdersAmong(dialable), tb.Count(dialable)) {
 			all = append(all, found)
 		}
 	}
@@ -110,8 +125,7 @@ func (tb *Table) Lags(enough Share, among func(*Row) bool, overdue func(*logs.Lo
 
 // CurrentLags returns the lags among the peers whose answers stand for what they hold now.
 func (tb *Table) CurrentLags() []Lag {
-	now := tb.node.Now()
-	all, _ := tb.Lags(local.OverHalf, func(r *Row) bool { return r.Answers(now) }, tb.Overdue)
+	all, _ := tb.Lags(local.OverHalf, tb.answers, tb.Overdue)
 	return all
 }
 

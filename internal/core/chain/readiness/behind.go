@@ -62,6 +62,10 @@ func (tr *Tracker) keepsUp() bool {
 // provenBehind reports whether the current answers show that the node is behind. The operator's word does not change that.
 func (tr *Tracker) provenBehind() bool { return tr.disabling(tr.heads.CurrentLags()) }
 
+// Trails reports whether the peers' heads show that a running node is too far behind to be ready. It says so before
+// it acts on that, since those who ask take their own PollTime.
+func (tr *Tracker) Trails() bool { return tr.trails }
+
 // narrowlyClear reports whether a node was behind within LateAfter, and over a third of its peers still say so.
 // A narrow majority comes and goes with the peers that are asked. The time limit keeps a minority from holding the node.
 func (tr *Tracker) narrowlyClear() bool {
@@ -170,6 +174,7 @@ func (tr *Tracker) reviewLapse() {
 	now := tr.node.Now()
 	answered := tr.heads.Count(func(r *heads.Row) bool { return r.Answers(now) }) > 0
 	suspected := tr.reviewSuspicion(answered)
+	tr.trails = suspected && tr.disabling(tr.heads.OwnLags())
 	if suspected || tr.lapse != "" || tr.lacksOldBlock() {
 		tr.Alarm()
 	}

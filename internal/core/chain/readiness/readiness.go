@@ -34,6 +34,8 @@ type Tracker struct {
 
 	start *start // nil while the node is running
 	lapse Reason // Behind or CannotSave, or empty; always empty during a start
+	// trails is what Trails reports, as of the last review.
+	trails bool
 	// located says that peers have told where each producer's history begins.
 	located bool
 	spared  sparing // by the last start

@@ -108,7 +108,7 @@ func (s *start) forgetDropped() {
 func (tr *Tracker) BeginStart(cause Reason) {
 	now := tr.node.Now()
 	tr.noteUnready(cause)
-	tr.lapse = ""
+	tr.lapse, tr.trails = "", false
 	tr.inTouch = env.Never
 	brief := cause == Paused && tr.node.Env.LastSuspend().Length < briefPause
 	tr.start = &start{

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/judge"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 func TestAValidatorThatRestartsAsItsSentryIsCutOffIsNotReady(t *testing.T) {
@@ -78,4 +81,77 @@ func TestANetworkOfOneRestartsThoughItsNameHasADeadIPv4Address(t *testing.T) {
 	w.ready(n)
 	n.restart(nil)
 	w.ready(n)
+}
+
+// restartOnAJury restarts the last of 20 nodes so that it reaches only eight, and runs until a second before its wait ends.
+func restartOnAJury(t *testing.T) (w *world, n *node) {
+	w = newWorld(t, 20, 1)
+	n = w.nodes[19]
+	w.run(5 * time.Second)
+	w.walled = func(a, b int) bool { return max(a, b) == n.index && min(a, b) < 11 }
+	w.isolate()
+	n.restart(nil)
+	n.stays(false, 4*time.Second)
+	return w, n
+}
+
+func TestAStartThatLosesItsJuryInItsLastSecondWaitsForTheHeal(t *testing.T) {
+	t.Parallel()
+	for _, side := range [][]int{{19}, {18, 19}, {16, 17, 18, 19}, {11, 12, 13, 14, 15, 16, 17, 18, 19}} {
+		w, n := restartOnAJury(t)
+		w.isolate(side...)
+		missed := w.nodes[0].publish(100)
+		n.stays(false, 30*time.Second)
+		w.isolate()
+		if w.ready(n); !n.holds(missed) {
+			t.Errorf("among %v it is ready without the block", side)
+		}
+	}
+}
+
+func TestJurorsThatDieOrAreNeverSureDelayAStartOnlyForSeconds(t *testing.T) {
+	t.Parallel()
+	neverSure := func(n *node) { n.alter = alterHeads(func(m *wire.Heads) { m.Unsure = true }) }
+	for _, fault := range []func(*node){(*node).kill, neverSure} {
+		w, n := restartOnAJury(t)
+		for _, juror := range w.nodes[11:17] {
+			fault(juror)
+		}
+		w.until(6*time.Second, "it is ready", n.Ready)
+	}
+}
+
+func TestAValidatorWhoseSentryIsCutOffAsItsStartEndsIsNotReady(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 13, 1)
+	validator := w.nodes[12]
+	validator.sentry = w.nodes[11]
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	validator.kill()
+	w.spread(w.nodes[0].publish(100))
+	w.run(5 * time.Second)
+	validator.restart(nil)
+	validator.judgeAfter(3*time.Second, always(judge.Accept))
+	validator.stays(false, 2*time.Second)
+	w.isolate(8, 9, 10, 11, 12)
+	validator.stays(false, 30*time.Second)
+	w.isolate()
+	w.ready(validator)
+}
+
+// Its quorum is a majority of its own, so it has no jury. It waits 5 s for the dead node.
+func TestAPartitionThatBeginsAfterMostHaveAnsweredAStartKeepsTheNodeUnready(t *testing.T) {
+	knownbug.Expect(t, "ready without")
+	w, primary, n := tenWithStandby(t)
+	w.nodes[5].kill()
+	n.restart(nil)
+	n.stays(false, 4*time.Second)
+	w.isolate(7, 8, 9)
+	missed := primary.publish(100)
+	if w.run(20 * time.Second); n.Ready() && !n.holds(missed) {
+		t.Error("it is ready without the block")
+	}
 }

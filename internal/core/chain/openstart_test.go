@@ -95,7 +95,7 @@ func TestAPartitionThatBeginsAsAStartEndsHidesNoEarlierBlock(t *testing.T) {
 }
 
 func TestAPartitionThatBeginsAsAStartEndsKeepsTheNodeUnready(t *testing.T) {
-	knownbug.Expect(t, "ready without")
+	t.Parallel()
 	if n, _, after := cutAsAStartEnds(t); n.Ready() && !n.holds(after) {
 		t.Error("it is ready without the block")
 	}

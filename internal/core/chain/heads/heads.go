@@ -8,6 +8,8 @@
 package heads
 
 import (
+	"time"
+
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
@@ -69,12 +71,14 @@ func (tb *Table) SetCrowded(claims int) { tb.crowdedAt = claims }
 // Memory is what this package needs of quorum.Memory, which knows the node's earlier peers.
 type Memory interface {
 	Juror(r *Row) bool
+	LastCallFor(r *Row) time.Duration
 	MayBeOutnumbered() bool
 	NoteSigner(p *peer.Peer)
 	OneSidedSince(since env.Time) bool
 	Outnumbered() bool
 	PeersLost() bool
 	Remembers(p *peer.Peer) bool
+	UnsureWithin(within time.Duration) bool
 }
 
 // Bases is what this package needs of history.Bases, which decides where histories begin.

@@ -1,7 +1,9 @@
 package quorum
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
@@ -50,4 +52,41 @@ func (mem *Memory) SureQuorum(has func(*heads.Row) bool, doubt bool) bool {
 	against := local.Count(mem.jury, func(r *heads.Row) bool { return r.MadeSure && r.Outnumbered })
 	overruled := (against > 0 || doubt && len(mem.jury) > 0) && 2*against >= heard
 	return mem.quorum(has, func(r *heads.Row) bool { return has(r) && !r.Outnumbered && !overruled })
+}
+
+// A partition can begin while a start waits for its last answers. So the start ends with a last call: the jury must
+// have heard most of their contacts since then. Jurors that cannot will fall silent or be outnumbered within FreshFor.
+
+// LastCallFor returns how lately a peer is asked to have heard most of its contacts, or zero. It allows for jitter on the way.
+func (mem *Memory) LastCallFor(r *heads.Row) time.Duration {
+	if mem.lastCall == 0 || !mem.Juror(r) {
+		return 0
+	}
+	return min(mem.node.Now()-mem.lastCall+local.ReviewEvery, local.FreshFor)
+}
+
+// AwaitsLastCall makes the last call, and reports whether a start has yet to wait for it: for most of the jury, or for one sentry.
+func (mem *Memory) AwaitsLastCall() bool {
+	now := mem.node.Now()
+	mem.lastCall = cmp.Or(mem.lastCall, now)
+	var pending []*heads.Row
+	sure := 0
+	for _, r := range mem.heads.Rows() {
+		switch {
+		case !mem.Juror(r) || !r.Vouches() || r.Outnumbered:
+		case r.AsOf >= mem.lastCall && !r.Unsure, r.AsOf >= mem.lastCall+local.FreshFor+local.TickEvery:
+			sure++
+		default:
+			pending = append(pending, r)
+		}
+	}
+	if 2*sure > len(mem.jury) { // sentries have no seats
+		return false
+	}
+	for _, r := range pending {
+		if now-r.Heard >= local.ReviewEvery/2 {
+			mem.heads.Ask(r.Peer, false)
+		}
+	}
+	return len(pending) > 0
 }

@@ -83,7 +83,7 @@ func (mem *Memory) countsItself() bool {
 // Recall reads what the node remembers, at the beginning of a start. Only what is on disk counts, so a sleep is like a restart.
 func (mem *Memory) Recall() {
 	mem.revised = -rememberEvery // the start ends with a revision
-	mem.jury, mem.hadMajority = nil, false
+	mem.jury, mem.hadMajority, mem.lastCall = nil, false, 0
 	mem.takeMemory(mem.node.Store.Peers())
 	if len(mem.others) > 0 {
 		return

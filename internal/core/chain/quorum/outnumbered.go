@@ -197,14 +197,31 @@ func (mem *Memory) MayBeOutnumbered() bool {
 	if stale := now - local.FreshFor/2; now-mem.doubted >= local.TickEvery/4 {
 		mem.doubted, mem.unsure = now, mem.outnumberedWithout(now-local.FreshFor)
 		if mem.outnumberedWithout(stale) {
-			for _, p := range mem.around() {
-				if p.Heard < stale {
-					mem.node.Table.Probe(p)
-				}
-			}
+			mem.pingUnheard(stale)
 		}
 	}
 	return mem.unsure
+}
+
+// UnsureWithin reports whether the contacts that have not been heard within a time outnumber the node. It then pings them, once a tick at most.
+func (mem *Memory) UnsureWithin(within time.Duration) bool {
+	now := mem.node.Now()
+	if mem.outnumbered || !mem.outnumberedWithout(now-within) {
+		return mem.Outnumbered()
+	}
+	if now-mem.called >= local.TickEvery {
+		mem.called = now
+		mem.pingUnheard(now - within)
+	}
+	return true
+}
+
+func (mem *Memory) pingUnheard(since env.Time) {
+	for _, p := range mem.around() {
+		if p.Heard < since {
+			mem.node.Table.Probe(p)
+		}
+	}
 }
 
 // WaiveSilent takes the operator's word that the contacts which outnumber the node are gone for good.

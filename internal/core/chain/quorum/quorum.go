@@ -46,7 +46,10 @@ type Memory struct {
 	// unsure says that too few contacts had just been heard, when a peer last doubted it.
 	unsure  bool
 	doubted env.Time
+	called  env.Time // when it last pinged them for a peer's last call
 	jury    []*heads.Row
+	// lastCall is when the present start was first about to end on a jury's word, or zero.
+	lastCall env.Time
 	// hadMajority says that most have answered in the present start. The memory grows before that ends.
 	hadMajority bool
 

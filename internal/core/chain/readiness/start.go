@@ -206,7 +206,11 @@ func (tr *Tracker) reviewStart() {
 		tr.start.doubts = true
 		return
 	}
-	if !tr.storeAllowsEnd() {
+	if tr.cutOff() {
+		tr.BeginStart(CutOff) // the answers are too old to be ready on
+		return
+	}
+	if tr.awaitsLastCall() || !tr.storeAllowsEnd() {
 		return
 	}
 	if s.caughtUp == env.Never && s.waitOver(now) {
@@ -218,11 +222,16 @@ func (tr *Tracker) reviewStart() {
 	if tr.awaitsPushes() {
 		return
 	}
-	if tr.cutOff() {
-		tr.BeginStart(CutOff) // the answers are too old to be ready on
-		return
-	}
 	tr.endStart()
+}
+
+// awaitsLastCall reports whether a start that has no majority of its own has yet to hear that its peers are still in touch.
+// If all have fallen silent, it waits for one to answer, or to find itself cut off.
+func (tr *Tracker) awaitsLastCall() bool {
+	if tr.start.resumes || !tr.memory.AwaitsJury() && !tr.node.Table.BehindSentries() {
+		return false
+	}
+	return tr.memory.AwaitsLastCall() || tr.hasSeveralPeers() && tr.heads.Count((*heads.Row).HasSay) == 0
 }
 
 func complete(r *heads.Row) bool { return r.Complete }

@@ -1,20 +1,40 @@
 # A node becomes ready in a partition that begins as its start ends
 
-**Found by** the fixer of [the jury](ready-on-one-side-of-a-partition.md) (a model), by reading. **Open.**
+**Found by** the fixer of [the jury](ready-on-one-side-of-a-partition.md) (a model), by reading. Fixed up to the last call.
 
 ## How it shows
 
-A juror vouches for the contacts that it has heard in the last 3 s. A partition that begins in that time goes unseen, and the other side can confirm a block before the start ends.
+A juror vouched for the contacts that it had heard in the last 3 s. A partition that began in that time went unseen, and the other side could confirm a block before the start ended.
+The last word of a juror on the other side stood too.
 
-## Why it is beyond a fix
+## Why some of it is beyond a fix
 
 Take any run in which the node becomes ready. Cut the network just after the last datagram from the other side that played a part in that. The node's side gets the same datagrams until then, so it still becomes ready.
-A shorter time would narrow the case to a few round trips, at the price of more pings and of false alarms on lossy links. It was not built.
+A shorter time would narrow the case to a few round trips, at the price of more pings and of false alarms on lossy links.
 
 The node is then where it would be had the partition begun a moment after its start. Blocks from before the start are safe, since it has asked for those before the cut.
 
-A second reader (a model) found that the proof stands, but only for the last round trips, and the test cuts a second before the end. **Left to try:** as the start ends, jurors ping their contacts, and vouch only for those that answer.
+A second reader (a model) found that the proof stands, but only for the last round trips, and the test cuts a second before the end.
+
+## Fix
+
+A start that has no majority of its own ends with a last call. Its Digests say how long ago that was, and a juror is unsure until it has heard most of its contacts since. It pings them for that.
+The start goes on once most of the jury are sure, or one sentry is. If every peer falls silent, it waits until one answers or it counts as cut off.
+
+Being unsure only delays. The verdict still comes from the rule of 3 s, so a lossy link raises no new false alarm, and a juror that lies can add 4 s.
+The call comes before the node remembers its peers, or a minority would be most of those that its next start knows.
+
+## Cost
+
+Such a start takes two exchanges and a round of pings more. A juror pings each contact at most once a second for last calls, and any peer can ask it to. A start with a majority sends nothing new.
+If most nodes die in a start's last 3 s, the node now needs `force-ready`, as it did if they died earlier.
+
+## What is left
+
+A partition can begin after the last call, while the node writes its memory or waits for a last push. It can also begin after a majority has answered, in the 5 s for which a start waits for the others.
+A last call for such a start was not built: it has a whole quorum, and would lose it if those nodes then died. Peers of earlier releases are always sure.
 
 ## Test
 
-`TestAPartitionThatBeginsAsAStartEndsKeepsTheNodeUnready` is expected to fail. `TestAPartitionThatBeginsAsAStartEndsHidesNoEarlierBlock` holds.
+`TestAPartitionThatBeginsAsAStartEndsKeepsTheNodeUnready`, `TestAStartThatLosesItsJuryInItsLastSecondWaitsForTheHeal` and `TestAValidatorWhoseSentryIsCutOffAsItsStartEndsIsNotReady` failed before.
+`TestJurorsThatDieOrAreNeverSureDelayAStartOnlyForSeconds` holds the bound. `TestAPartitionThatBeginsAfterMostHaveAnsweredAStartKeepsTheNodeUnready` is expected to fail.

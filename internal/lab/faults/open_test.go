@@ -34,8 +34,6 @@ var openSchedules = map[string]check.Kind{
 	"67287": check.Slow,
 	// A producer returns with a block that never left it, and is a node's only peer. So all peers have long held it.
 	"151101475f": check.Slow,
-	// The only holder of old blocks stops corrupting them. They have long been awaited, so their age counts against a node at once.
-	"2034": check.Slow,
 	// A relay pushes a draft's hints, and restarts on an old disk. The producer has lost power too, and streams the same bytes again.
 	"151500047s": check.Flood,
 }

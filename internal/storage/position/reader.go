@@ -116,13 +116,14 @@ type Link struct {
 }
 
 // Lacks reports whether the reader has passed a block's number, since its start, and none of its branches can run through that block.
-// No branch through the block beside it does. The mark remembers a yes among what it has had, since its anchors move on.
-func (r *Reader) Lacks(h *block.Header, beside Link) bool {
+// No branch through a block beside it does. The mark remembers a yes among what it has had, since its anchors move on.
+func (r *Reader) Lacks(h *block.Header, beside []Link) bool {
 	p := Position{h.Producer, h.Seq, h.Hash}
 	_, surely := r.Missed(p, h.Lineage())
 	own, _ := r.namesAt(h)
 	unnamed := func(b *branch) bool {
-		return b.low <= h.Seq && h.Seq <= b.last && b.refAt(h.Seq) == 0 && (beside.Seq == 0 || h.Seq < b.first || !b.refAt(beside.Seq).fits(beside.Lineage))
+		passes := func(other Link) bool { return other.Seq != 0 && b.refAt(other.Seq).fits(other.Lineage) }
+		return b.low <= h.Seq && h.Seq <= b.last && b.refAt(h.Seq) == 0 && (h.Seq < b.first || !slices.ContainsFunc(beside, passes))
 	}
 	if !surely || own || r.Had(p) || !slices.Contains(r.had, ^p.checksum()) && slices.ContainsFunc(r.branches, unnamed) {
 		return false

@@ -13,7 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/position"
 )
 
-// MaxExpiredEnds is how many of a producer's are kept one by one. Each takes about 700 bytes of the heads file.
+// MaxExpiredEnds is how many of a producer's are kept one by one. Each takes 700 to 1,400 bytes of the heads file.
 const MaxExpiredEnds = position.MaxSettled - 1 // and one range
 
 // ExpiredEnd is the last block of a branch of a fork, once it has expired. No later header names it, so only this record
@@ -36,6 +36,8 @@ type ExpiredEnd struct {
 	Attested bool `json:"attested,omitempty"`
 	// Beside is a block of the number Top, as that was here, that does not descend from the end. It is zero if the node could not tell.
 	Beside position.Link `json:"beside,omitzero"`
+	// Apart has the ends of later branches that do not either, the lowest first. A reader's side branch may end below Beside.
+	Apart []position.Link `json:"apart,omitempty"`
 }
 
 // Contests reports whether a header shows that the number of another has several versions. They may be one header.
@@ -97,6 +99,9 @@ func (all ExpiredEnds) With(e ExpiredEnd) ExpiredEnds {
 	if i := slices.IndexFunc(ends, func(known ExpiredEnd) bool { return known.Last == 0 && byBlock(known, e) == 0 }); i >= 0 && e.Last == 0 {
 		ends[i].Top, ends[i].Until = max(ends[i].Top, e.Top), max(ends[i].Until, e.Until)
 		ends[i].Beside, ends[i].Attested = cmp.Or(ends[i].Beside, e.Beside), ends[i].Attested || e.Attested
+		if ends[i].Apart == nil {
+			ends[i].Apart = e.Apart
+		}
 	} else {
 		ends = append(ends, e)
 	}
@@ -224,10 +229,7 @@ func (r *retention) recordEnds(h *history, passed []*entry) {
 			continue
 		}
 		// The best rival is one from which the key went on: a reader of this branch is told of it.
-		deadEnd := func(v *entry) bool {
-			return !slices.ContainsFunc(h.versions(seq+1), func(next *entry) bool { return next.Header.Follows(v.Header) })
-		}
-		near := headersOf(append(slices.DeleteFunc(slices.Clone(h.versions(seq)), deadEnd), h.entries[h.search(seq):h.search(seq+2)]...))
+		near := headersOf(append(slices.DeleteFunc(slices.Clone(h.versions(seq)), h.deadEnd), h.entries[h.search(seq):h.search(seq+2)]...))
 		rival := slices.IndexFunc(near, func(rival *block.Header) bool { return Contests(rival, e.Header) })
 		if rival < 0 && !reused {
 			continue
@@ -242,25 +244,52 @@ func (r *retention) recordEnds(h *history, passed []*entry) {
 		if rival < 0 {
 			h.reused.add(ExpiredEnd{Header: e.Header, Rival: e.Header, Top: top, Until: h.latest.Seq})
 		} else {
-			h.ends.add(ExpiredEnd{Header: e.Header, Rival: near[rival], Top: top, Until: h.latest.Seq, Beside: h.beside(e.Header, top)})
+			h.ends.add(ExpiredEnd{Header: e.Header, Rival: near[rival], Top: top, Until: h.latest.Seq, Beside: h.beside(e.Header, top), Apart: h.apart(e.Header)})
 		}
 	}
 }
 
-// beside returns a held block of a later number, if the held headers show that it does not descend from an end.
-func (h *history) beside(end *block.Header, seq uint64) position.Link {
-	below, _ := slices.BinarySearch(h.forks, end.Seq)
-	above, _ := slices.BinarySearch(h.forks, seq)
-	if seq > end.Seq { // the roundest number is the likeliest anchor
-		for seq&(seq-1) > end.Seq {
-			seq &= seq - 1
-		}
+// clearThrough returns the number up to which the held headers show that no block descends from an end.
+func (h *history) clearThrough(end *block.Header) uint64 {
+	if slices.ContainsFunc(h.versions(end.Seq+1), func(next *entry) bool { return next.Header.Prev == end.Hash }) {
+		return end.Seq
 	}
-	isChild := func(next *entry) bool { return next.Header.Prev == end.Hash }
-	if seq <= end.Seq || h.firstLacking(end.Seq) <= seq || below < above || slices.ContainsFunc(h.versions(end.Seq+1), isChild) {
+	last := h.firstLacking(end.Seq) - 1
+	if i, _ := slices.BinarySearch(h.forks, end.Seq); i < len(h.forks) {
+		return min(last, h.forks[i])
+	}
+	return last
+}
+
+// beside returns such a block, of a number up to the given one, or zero.
+func (h *history) beside(end *block.Header, seq uint64) position.Link {
+	for seq > end.Seq && seq&(seq-1) > end.Seq { // the roundest number is the likeliest anchor
+		seq &= seq - 1
+	}
+	if seq <= end.Seq || seq > h.clearThrough(end) {
 		return position.Link{}
 	}
 	return position.Link{Seq: seq, Lineage: h.versions(seq)[0].lineage}
+}
+
+// apart returns the lowest such blocks that end a branch.
+func (h *history) apart(end *block.Header) (links []position.Link) {
+	from, _ := slices.BinarySearch(h.knots, end.Seq+1)
+	to, _ := slices.BinarySearch(h.knots, h.clearThrough(end)+1)
+	for _, seq := range h.knots[from:to] {
+		for _, e := range h.versions(seq) {
+			if len(links) == MaxExpiredEnds {
+				return links
+			} else if h.deadEnd(e) {
+				links = append(links, position.Link{Seq: seq, Lineage: e.lineage})
+			}
+		}
+	}
+	return links
+}
+
+func (h *history) deadEnd(e *entry) bool {
+	return !slices.ContainsFunc(h.versions(e.Header.Seq+1), func(next *entry) bool { return next.Header.Follows(e.Header) })
 }
 
 // storeEnds has the journal's next change include the records, if they have changed.

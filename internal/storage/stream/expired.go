@@ -135,7 +135,7 @@ func (l *lane) seek(e store.ExpiredEnd) {
 
 // isOwed also judges a record that may yet be attested, so that the mark remembers what its anchors prove now.
 func (l *lane) isOwed(e store.ExpiredEnd) bool {
-	return (e.WasSaved() || e.Unattested()) && l.Lacks(e.Header, e.Beside) && e.WasSaved()
+	return (e.WasSaved() || e.Unattested()) && l.Lacks(e.Header, append(slices.Clip(e.Apart), e.Beside)) && e.WasSaved()
 }
 
 // expiredConflict tells of the next such end.

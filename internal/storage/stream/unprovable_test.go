@@ -175,3 +175,28 @@ func TestATakenSiblingHidesNoGapOfADeeperOne(t *testing.T) {
 	setGone(s, st.Alice, 31)
 	expect(t, f, "gap(a13-13)")
 }
+
+func TestNoTakenSiblingHidesTheGapOfAnother(t *testing.T) {
+	sibling := func(seq uint64) store.Item {
+		return signed(int(seq), otherBytes(seq, seq), withHeader(seq, relabelled))[seq-1]
+	}
+	for took := uint64(1); took <= 30; took++ {
+		taken := append(signed(30), sibling(took))
+		place := readerOf(t, taken).place()
+		for missed := uint64(1); missed <= 30; missed++ {
+			disk := memfs.New()
+			s := st.Open(t, disk)
+			if st.Save(t, s, 0, taken...); missed != took {
+				st.Save(t, s, 0, sibling(missed))
+			}
+			st.Must(t, s.Prune(st.Retention))
+			s = st.Open(t, disk)
+			f := stream.Follow(s, place)
+			lastEvent(f)
+			setGone(s, st.Alice, 31)
+			if e := lastEvent(f); (e.Kind == stream.Gap && e.Seq == missed) != (missed != took) {
+				t.Errorf("with the sibling of %d taken and that of %d expired, the stream ends in %v %d", took, missed, e.Kind, e.Seq)
+			}
+		}
+	}
+}

@@ -26,7 +26,9 @@ Each passed the test of its bug, and repeated blocks of a key that never forked.
 
 Before the reader's start the second run is worse still: it would get the history that it chose to do without.
 
-A second reader (a model) found that the proof stands for a partition, but both patches failed with none. **Left to try:** seek the missing headers, and hand the blocks over, marked, once the search would give a gap. That repeats only where no peer in reach has the headers, and a marked repeat is better than a miss.
+A second reader (a model) found that the proof stands for a partition, but both patches failed with none. So we tried to [seek the missing headers](../alternatives/hand-over-after-a-search.patch), and hand the blocks over once the search would give a gap.
+Among five simulated nodes the fork's two blocks then came after 11 s. But when a key that never forked was merely cut off, its reader got 2 or 12 blocks again after 13 s, each with a `conflict`.
+Any short partition would so give wrong answers, to spare a rare fork a delay, and we left it out. That patch also gives other readers a false gap, which findings of its own would end.
 
 ## Below a checkpoint
 

@@ -38,6 +38,12 @@ An independent tester (a model) showed three holes on real processes. `TestASibl
 
 A reader that is away for longer than the retention can now be stopped by a key that has published nothing but a sibling. So can one that stores no sibling's position, if it resumes after the key has been idle for that long.
 
+## Below a sibling that the reader took
+
+Another tester (a model) had a reader at 30 take a sibling of 15, and miss one of 3. It got only a `conflict`. Each of its branches must name a block that avoids the sibling, and the record had only block 16.
+A record now also names up to 16 later ends of branches that the held headers show to avoid it. That can double its 700 bytes. Peers do not pass those on.
+`TestNoTakenSiblingHidesTheGapOfAnother` failed for 145 of its 870 pairs without it.
+
 ## On a node that never saved it
 
 A node that was down for a sibling's whole life, or came later, has only a peer's record. That may be of a block that never left its producer, so it gave only a `conflict`.
@@ -58,7 +64,7 @@ A poll is 19 bytes to each contact, and 17 or so back for each record. A node be
 
 | the reader gets | if | why |
 | --- | --- | --- |
-| A `conflict` | Its position names neither the sibling's number nor that later block. | The sibling may be its own ancestor (`TestAnExpiredSiblingIsNoGapIfAPeerKeepsItOrTheReaderMayHaveHadIt`). To rule that out for every position, a node would have to keep every expired header. |
+| A `conflict` | One of its branches names neither the sibling's number nor such a later block. | The sibling may be its own ancestor (`TestAnExpiredSiblingIsNoGapIfAPeerKeepsItOrTheReaderMayHaveHadIt`). To rule that out for every position, a node would have to keep every expired header. |
 | A `conflict` | Half of its node's contacts do not know that the sibling was saved, or run an earlier release. | A minority of liars would say the same (`TestAConfirmedSiblingThatOnlyAMinorityHasSavedIsAGap`, expected to fail). |
 | Nothing | Its node never saved the sibling, and no header proves the fork. | Peers do not pass such a record on, since they may be showing the main line (`TestAnUncontestedSiblingThatExpiredOnOtherNodesIsTold`, expected to fail). |
 

@@ -53,8 +53,9 @@ func (h *Host) adopt(conn *quic.Conn, r *remote, service string) *connection {
 	}
 	h.limits.open[conn] = c
 	h.running.Go(func() {
+		c.askUntilTold(probeAfter)
 		c.keepAlive()
-		_ = c.CloseWithError(codeClosed, "it was unused, a node has stopped, or their session has ended") // it never fails
+		_ = c.CloseWithError(codeClosed, c.meter.farewell()) // it never fails
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.limits.release(c)
@@ -136,6 +137,19 @@ func (c *connection) ask() {
 	defer c.host.mu.Unlock()
 	c.asks = true
 	c.probeSoon()
+}
+
+// askUntilTold asks at doubling pauses, so that a peer whose first probe was lost is not taken for an earlier release.
+func (c *connection) askUntilTold(pause time.Duration) {
+	time.AfterFunc(pause, func() {
+		c.host.mu.Lock()
+		told := c.peerSays
+		c.host.mu.Unlock()
+		if !told && pause < keepEvery/2 && c.Context().Err() == nil {
+			c.ask()
+			c.askUntilTold(2 * pause)
+		}
+	})
 }
 
 func (c *connection) onProbe(b []byte) {

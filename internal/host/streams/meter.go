@@ -3,7 +3,6 @@ package streams
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/quic-go/quic-go"
 	"github.com/quic-go/quic-go/qlog"
@@ -43,7 +42,8 @@ type meter struct {
 	aborted  []progress // the last maxAborted streams that this end has aborted
 
 	written   map[quic.StreamID]*written
-	peerTells bool // how far it has read. Earlier releases do not.
+	unacked   map[quic.StreamID]bool // those of them that an acknowledgement can concern
+	peerTells bool                   // how far it has read. Earlier releases do not.
 }
 
 // unread is the frames of one stream that the application has yet to read.
@@ -78,7 +78,9 @@ func (u *unread) advance(to int64) (freed int) {
 }
 
 func (h *Host) metered(ctx context.Context) context.Context {
-	return context.WithValue(ctx, meterKey{}, &meter{review: h.reviewMemory, streams: map[quic.StreamID]*unread{}, written: map[quic.StreamID]*written{}})
+	return context.WithValue(ctx, meterKey{}, &meter{
+		review: h.reviewMemory, streams: map[quic.StreamID]*unread{}, written: map[quic.StreamID]*written{}, unacked: map[quic.StreamID]bool{},
+	})
 }
 
 func meterOf(ctx context.Context) *meter { return ctx.Value(meterKey{}).(*meter) }
@@ -102,15 +104,20 @@ func (m *meter) RecordEvent(event qlogwriter.Event) {
 			case *qlog.StopSendingFrame:
 				if w := m.written[frame.StreamID]; w != nil {
 					w.aborted = m.dialed && frame.ErrorCode != codeClosed
+					w.bytesIn.acked, w.endIn.acked = true, true // nothing is sent again
+				}
+			case *qlog.AckFrame:
+				if e.Header.PacketType == qlog.PacketType1RTT {
+					m.onAck(frame)
 				}
 			}
 		}
 	case qlog.PacketSent:
 		for _, f := range e.Frames {
 			if frame, ok := f.Frame.(*qlog.StreamFrame); ok {
-				if w, end := m.written[frame.StreamID], frame.Offset+frame.Length; w != nil && end > w.framed {
-					w.framed, w.sent = end, time.Now()
-					w.add(frame)
+				if w := m.written[frame.StreamID]; w != nil {
+					w.onSent(frame, e.Header.PacketNumber)
+					m.unacked[frame.StreamID] = true
 				}
 			}
 		}
@@ -127,6 +134,19 @@ func (m *meter) RecordEvent(event qlogwriter.Event) {
 	m.mu.Unlock()
 	if due {
 		m.review()
+	}
+}
+
+func (m *meter) onAck(f *qlog.AckFrame) {
+	for id := range m.unacked {
+		w := m.written[id]
+		if w != nil {
+			w.bytesIn.onAck(f)
+			w.endIn.onAck(f)
+		}
+		if w == nil || w.bytesIn.acked && w.endIn.acked {
+			delete(m.unacked, id)
+		}
 	}
 }
 

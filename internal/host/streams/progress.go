@@ -2,14 +2,17 @@ package streams
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/quic-go/quic-go"
+	"github.com/quic-go/quic-go/qlog"
 )
 
 // Each end tells the other how far its application has read, which QUIC does not. So a writer can keep to the reader's
@@ -43,7 +46,30 @@ type written struct {
 	moved   chan struct{} // holds a token when a Write should look again
 	aborted bool          // by the peer. One that closes a stream has taken what it wanted.
 	ended   bool          // the peer has said that it has all, and the end too
+	// For a peer that does not tell: the last packets that had bytes and the end. QUIC sends what is lost again, in a later one.
+	bytesIn, endIn sentPacket
 }
+
+type sentPacket struct {
+	number      qlog.PacketNumber
+	sent, acked bool
+}
+
+// onSent takes a frame that has left.
+func (w *written) onSent(f *qlog.StreamFrame, in qlog.PacketNumber) {
+	if end := f.Offset + f.Length; end > w.framed {
+		w.framed = end
+		w.add(f)
+	}
+	if w.sent = time.Now(); f.Length > 0 {
+		w.bytesIn = sentPacket{number: in, sent: true}
+	}
+	if f.Fin {
+		w.endIn = sentPacket{number: in, sent: true}
+	}
+}
+
+func (p *sentPacket) onAck(f *qlog.AckFrame) { p.acked = p.acked || p.sent && f.AcksPacket(p.number) }
 
 // progress is how far a stream has been read.
 type progress struct {
@@ -112,6 +138,25 @@ func (m *meter) onProgress(b []byte) {
 			delete(m.written, id)
 		}
 		signal(w.moved)
+	}
+}
+
+// farewellText begins the reason with which a connection is closed. The progress follows there, since a last probe would not leave.
+const farewellText = "it was unused, a node has stopped, or their session has ended; read: "
+
+func (m *meter) farewell() string {
+	const room = 1000 // in one packet
+	read := base64.RawStdEncoding.EncodeToString(m.appendProgress(nil))
+	if len(read) > room {
+		return farewellText
+	}
+	return farewellText + read
+}
+
+func (m *meter) onFarewell(reason string) {
+	text, ok := strings.CutPrefix(reason, farewellText)
+	if read, err := base64.RawStdEncoding.DecodeString(text); ok && err == nil {
+		m.onProgress(read)
 	}
 }
 
@@ -190,17 +235,22 @@ func (m *meter) worthWaiting(id quic.StreamID) bool {
 
 // lacks reports whether the peer lacks bytes of a finished stream, as far as this end can know. The caller holds mu.
 func (m *meter) lacks(w *written) bool {
-	return w.size > greetingSize && (w.framed < w.size || m.peerTells && w.read < w.size)
+	return w.size > greetingSize && (w.framed < w.size || m.peerTells && w.read < w.size || !m.peerTells && !w.bytesIn.acked)
 }
 
 // lacksEnd is lacks for the stream's end.
-func (m *meter) lacksEnd(w *written) bool { return w.size > 0 && m.peerTells && !w.ended && !w.aborted }
+func (m *meter) lacksEnd(w *written) bool {
+	return w.size > 0 && !w.aborted && (m.peerTells && !w.ended || !m.peerTells && !w.endIn.acked)
+}
 
 // unread counts the streams for which Flush answers, and of which the peer lacks bytes or awaits the end.
 func (c *connection) unread() (count int) {
 	cause := context.Cause(c.Context())
 	closed, ok := errors.AsType[*quic.ApplicationError](cause)
 	peerLeft := ok && closed.Remote
+	if peerLeft {
+		c.meter.onFarewell(closed.ErrorMessage)
+	}
 	c.meter.mu.Lock()
 	defer c.meter.mu.Unlock()
 	for _, w := range c.meter.written {

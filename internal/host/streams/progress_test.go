@@ -275,6 +275,10 @@ func TestAStopCutsOffNoSlowReaderOfAnEarlierReleaseInSilence(t *testing.T) {
 // asEarlierRelease makes a stream's peer one that has not said how far it has read, and will not during a Flush.
 func asEarlierRelease(peer *node, s *Stream) {
 	_ = peer.config.Do(func() { peer.mesh.Suspend(flushWait) })
+	forgetProbes(s)
+}
+
+func forgetProbes(s *Stream) {
 	m := s.connection.meter
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -349,4 +353,55 @@ func TestAReaderThatStopsWithAllBytesIsOwedNoEnd(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWhatNeverReachedAPeerThatDoesNotTellCountsAsUnread(t *testing.T) {
+	for _, size := range []int{1000, 0} {
+		pair(t, func(t *testing.T, a, b *node) {
+			near, _ := a.connect(t, b, "sink")
+			time.Sleep(time.Second)
+			b.deaf.Store(true)
+			forgetProbes(near)
+			_, err := near.Write(make([]byte, size))
+			must(t, errors.Join(err, near.Close()))
+			if a.Flush() != 1 {
+				t.Errorf("a lost stream of %d bytes counts as read", size)
+			}
+		})
+	}
+}
+
+func TestAReaderThatStopsSaysHowFarItHasRead(t *testing.T) {
+	for want, read := range []int64{100, 99} {
+		pair(t, func(t *testing.T, a, b *node) {
+			near, far := a.connect(t, b, "sink")
+			time.Sleep(time.Second)
+			_, err := near.Write(make([]byte, 100))
+			must(t, err)
+			_, err = io.CopyN(io.Discard, far, read)
+			must(t, errors.Join(err, b.Close()))
+			time.Sleep(time.Second)
+			must(t, near.Close())
+			if unread := a.Flush(); unread != want {
+				t.Errorf("with %d bytes read, Flush gave %d", read, unread)
+			}
+		})
+	}
+}
+
+func TestAPeerWhoseFirstProbeWasLostIsNotTakenForAnEarlierRelease(t *testing.T) {
+	pair(t, func(t *testing.T, a, b *node) {
+		near, _ := a.connect(t, b, "sink")
+		time.Sleep(probeAfter / 2)
+		forgetProbes(near)
+		a.mu.Lock()
+		near.connection.peerSays = false
+		a.mu.Unlock()
+		_, err := near.Write(make([]byte, 1000))
+		must(t, errors.Join(err, near.Close()))
+		time.Sleep(time.Second)
+		if b.deaf.Store(true); a.Flush() != 1 {
+			t.Error("a stream that has only arrived counts as read")
+		}
+	})
 }

@@ -60,6 +60,9 @@ With most of a sample of eight, a quarter of the contacts would win one poll in 
 
 A poll is 19 bytes to each contact, and 17 or so back for each record. A node begins at most one a second, and repeats a vain one ever more seldom, down to every 15 minutes. Without such a record it sends nothing.
 
+The poll bred a false gap, which its tester (a model) found. A reader that began at a returned node's fresh checkpoint was stopped by a sibling that had expired before it.
+A checkpoint now counts the ends that its node has records of as had, at 4 bytes each (`TestACheckpointMeetsNoGapOfASiblingThatHadExpiredBeforeIt`). One that is cut to fit a URL can lose that, and meet the gap once.
+
 ## What is left
 
 | the reader gets | if | why |

@@ -88,6 +88,16 @@ func (m Mark) Forgo(seq uint64) Mark {
 	return t.Mark()
 }
 
+// Without returns the mark of a new reader that does without an expired block, if it has begun beyond that.
+func (m Mark) Without(expired Position) Mark {
+	t := m.tree()
+	if expired.Seq <= t.began || expired.Seq > t.Seq {
+		return m
+	}
+	t.had = putFirst(t.had, expired.checksum(), maxHad)
+	return t.Mark()
+}
+
 // Began returns the number after which the reader chose to begin.
 func (m Mark) Began() uint64 { return m.tree().began }
 

@@ -41,12 +41,19 @@ func Head(s *store.Store, producer ident.Key) position.Position {
 	return head
 }
 
-// End returns the cursor that follows every block that a node can deliver now.
+// End returns the cursor that follows every block that a node can deliver now, and the siblings that it knows to have expired.
 func End(s *store.Store) Cursor {
 	marks := expected(s)
 	for _, producer := range s.Producers() {
 		base := position.Begin(s.BeginsAfter(producer), s.Network())
-		marks.Advance(base.All(Head(s, producer), s.History(producer), s.Network()))
+		mark := base.All(Head(s, producer), s.History(producer), s.Network())
+		ends, _ := s.EndsToTell(producer)
+		for _, e := range ends {
+			if e.Last == 0 {
+				mark = mark.Without(e.Position())
+			}
+		}
+		marks.Advance(mark)
 	}
 	return marks.Sorted()
 }

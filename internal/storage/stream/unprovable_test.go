@@ -200,3 +200,17 @@ func TestNoTakenSiblingHidesTheGapOfAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckpointMeetsNoGapOfASiblingThatHadExpiredBeforeIt(t *testing.T) {
+	s := storeWith(t, alice[:3]...)
+	earlier := stream.End(s)
+	s.LearnExpiredEnd(store.ExpiredEnd{Header: fork[0].Header, Rival: alice[1].Header, Top: 3, Until: 3}, false)
+	later := stream.End(s)
+	s.AttestExpiredEnd(st.After(fork[0]), position.Link{})
+	for want, place := range map[string]stream.Cursor{"gap(a2-2)": earlier, "": later} {
+		f := stream.Follow(s, place)
+		expect(t, f, "conflict(a2)")
+		s.Leases.SetVersionGone(st.After(fork[0]))
+		expect(t, f, want)
+	}
+}

@@ -59,7 +59,7 @@ func (es *Endings) misnamed(l *logs.Log, h *block.Header) bool {
 func (es *Endings) NoteExcluded(l *logs.Log, from *peer.Peer, entries []wire.Entry) {
 	closed := es.closures.Of(l)
 	for i := range slices.Backward(entries) {
-		es.hearJuror(l, from, &entries[i])
+		es.hearLate(l, from, &entries[i])
 		h := &entries[i].Header
 		if entries[i].Bare || h.Producer != l.Key || !es.wouldExclude(l, h.Seq) && !es.misnamed(l, h) {
 			continue

@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -67,28 +68,43 @@ func (es *Endings) juryAllows(l *logs.Log, holds func(*peer.Peer) bool) bool {
 	return 3*local.Count(present, holds) >= len(present)
 }
 
-// hearJuror lets in a former key's block that a juror has listed after the deadline, and that nothing else lets in.
-func (es *Endings) hearJuror(l *logs.Log, from *peer.Peer, e *wire.Entry) {
-	closed, now, h, window := es.closures.Of(l), es.node.Now(), &e.Header, es.node.Store.Window()
-	until := closed.deadline + cmp.Or(closed.hearing, now-closed.deadline+window)
-	if !l.Former || closed.ceiling == 0 || now < closed.deadline || now >= until || e.Bare || h.Producer != l.Key {
+// hearLate lets in a closed key's block that a peer has listed after the deadline, and that nothing else lets in.
+func (es *Endings) hearLate(l *logs.Log, from *peer.Peer, e *wire.Entry) {
+	closed, now, h := es.closures.Of(l), es.node.Now(), &e.Header
+	if !l.Closed() || closed.ceiling == 0 || now < closed.deadline || e.Bare || h.Producer != l.Key || h.Seq > es.ceiling(l) {
 		return
 	}
 	age := time.Duration(e.AgeMs) * time.Millisecond
-	inTime := now-age-time.Duration(e.DownMs)*time.Millisecond <= closed.deadline+closed.unnoticed
-	if !inTime || h.Seq > es.ceiling(l) || !es.sits(l, from) || !es.claims(l, from, func(cl *heads.Claim) bool { return cl.Closed }) {
-		return
-	}
+	until, asJuror := es.heardUntil(l, from, now-age-time.Duration(e.DownMs)*time.Millisecond)
 	switch sibling := es.attestedOf(l, h.Ref()); {
-	case h.Seq > es.LastTaken(l) && es.node.GenuineFrom(from, h):
+	case now >= until:
+		return
+	case l.Former && h.Seq > es.LastTaken(l) && es.node.GenuineFrom(from, h):
 		closed.end, closed.endTip = h.Seq, 0
-	case sibling != nil && age <= window && !es.node.Store.Has(h):
+	case sibling != nil && (!asJuror || age <= es.node.Store.Window()) && !es.node.Store.Has(h):
 		sibling.until = max(sibling.until, until)
 	default:
 		return
 	}
-	closed.hearing = until - closed.deadline
+	if asJuror {
+		closed.hearing = until - closed.deadline
+	}
 	es.Save(l)
+}
+
+// heardUntil returns until when a peer's word counts after the deadline, for a block that it says was published at a time, and
+// whether that takes the hearing. In the grace any witness will do for a block that is past the window. Its head need not show
+// that, since it leaves out downtime, and goes by the youngest version of a number.
+func (es *Endings) heardUntil(l *logs.Log, from *peer.Peer, published env.Time) (until env.Time, asJuror bool) {
+	closed, now := es.closures.Of(l), es.node.Now()
+	switch graceEnd := closed.deadline + es.node.Store.Grace(); {
+	case !es.claims(l, from, func(cl *heads.Claim) bool { return cl.Closed }):
+	case now < graceEnd && now-published > es.node.Store.Window() && es.claims(l, from, func(cl *heads.Claim) bool { return cl.Witnesses(l) }):
+		return graceEnd, false
+	case l.Former && published <= closed.deadline+closed.unnoticed && es.sits(l, from):
+		return closed.deadline + cmp.Or(closed.hearing, now-closed.deadline+es.node.Store.Window()), true
+	}
+	return -env.Never, false
 }
 
 // claims reports whether a peer has a claim that matches.

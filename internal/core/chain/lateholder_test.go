@@ -1,0 +1,96 @@
+package chain_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/network"
+)
+
+// forkedApart has the first four nodes confirm five blocks behind a partition, while the others get a longer branch, which ends at tip.
+func forkedApart(t *testing.T) (w *world, confirmed []*block.Header, tip *block.Header) {
+	w = newWorld(t, 12, 1)
+	common := w.history(1, 3, 100)[2]
+	w.isolate(0, 1, 2, 3)
+	for range 5 {
+		confirmed = append(confirmed, w.nodes[0].publish(100))
+	}
+	return w, confirmed, w.extend(common, 6, w.nodes[4:])[5]
+}
+
+func TestAClosedKeysSiblingsThatTurnUpInTheGraceSpread(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ retired, stopped, restarted bool }{
+		{}, {restarted: true}, {stopped: true}, {retired: true}, {retired: true, restarted: true}, {retired: true, stopped: true},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w, confirmed, tip := forkedApart(t)
+			closing, apart := removing, func() { w.run(window + grace/3) }
+			if c.retired {
+				closing = retiringAt(tip)
+			}
+			switch w.setNetwork(w.nodes[4:], closing); {
+			case c.stopped:
+				w.stopWhile(w.nodes[:4], apart)
+			case c.restarted:
+				apart()
+				w.stopWhile(slices.Concat(w.nodes[4:], w.nodes[:4]), func() {})
+			default:
+				apart()
+				w.isolate()
+				w.setNetwork(w.nodes[:4], func(*network.Network) {})
+			}
+			w.until(30*time.Second, "the large side has the siblings", func() bool { return w.nodes[11].holds(confirmed...) })
+		})
+	}
+}
+
+// To hear them would let a retired key's accomplice add siblings on any day: see journal/bugs/late-holders-of-closed-keys.md.
+func TestARetiredKeysSiblingsThatTurnUpAfterTheGraceSpread(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "lacks the confirmed siblings")
+	w, confirmed, tip := forkedApart(t)
+	w.setNetwork(w.nodes, retiringAt(tip))
+	w.stopWhile(w.nodes[:4], func() { w.run(2 * window) })
+	if w.run(time.Minute); !w.nodes[11].holds(confirmed...) {
+		t.Error("the large side lacks the confirmed siblings")
+	}
+}
+
+func TestARemovedKeysFirstBlockSpreadsThoughTheOthersRestartLongAfterTheRemoval(t *testing.T) {
+	t.Parallel()
+	w, first := partedWorld(t, 12, 0)
+	for _, n := range w.nodes[4:] {
+		n.restart(nil)
+	}
+	w.setNetwork(w.nodes, removing)
+	w.stopWhile(w.nodes[:4], func() {
+		w.run(3 * window)
+		for _, n := range w.nodes[4:] {
+			n.restart(nil)
+		}
+		w.ready(w.nodes[4:]...)
+	})
+	w.until(time.Minute, "the large side has the block", func() bool { return w.nodes[11].holds(first) })
+}
+
+// They are in no jury, and their heads do not show the block to be past the window, since their clocks have stood.
+func TestARemovedKeysBlockSpreadsIfItsHoldersBehindNATReturnInTheGrace(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 12, 1)
+	for _, n := range slices.Backward(w.nodes) {
+		n.nat = n.index < 4
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.history(1, 1, 100)
+	w.isolate(0, 1, 2, 3)
+	last := w.nodes[0].publish(100)
+	w.setNetwork(w.nodes, removing)
+	w.stopWhile(w.nodes[:4], func() { w.run(window + grace/3) })
+	w.until(time.Minute, "the large side has the block", func() bool { return w.nodes[11].holds(last) })
+}

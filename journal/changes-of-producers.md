@@ -18,7 +18,7 @@ A node's lists bound what a key can add. They do not bound catching up on what t
 | --- | --- | --- |
 | Nobody | Its share under today's lists. | Not at all. |
 | One witness | The part that it takes there, if that has no more room, or else all its earlier blocks if they fit. For a listed key, a late block or a key that was seen to outgrow its share, both end at what it could have taken here under a recent list. | By blocks from before the deadline, at its rate. Afterwards the witness must be a juror, and jurors get one more hour. |
-| Most peers | The part that it takes there, if they have no more room. | At any time. After the deadline they must have removed the key too, and except at a start include a third of its jury: eight peers that the node knew at the removal. |
+| Most peers | The part that it takes there, if they have no more room. | At any time. After the deadline they must have removed the key too, and include a third of its jury: eight peers that the node knew at the removal. At a start only those count that ran meanwhile. |
 
 So what was confirmed reaches every node with the same room that knows the key, in any order of blocks and lists. That needs a holder within reach in the 90 minutes after the change, and all blocks together to fit in seven eighths of the room.
 
@@ -65,9 +65,10 @@ Each guard against a hostile key asked a node to recall something that an honest
 | [Holders that return after the hour](bugs/holders-return-after-the-hour.md) | No deadline. | Not built. Any thief could publish on any day. |
 | | A juror's word opens a second hour for all. | Not built. Every node that was stopped across a removal would open one. |
 | | Only a peer that has been away since counts. | Not built. Nodes that take its blocks could not pass them on. |
-| | Jurors get one hearing, for blocks from before the deadline. | Chosen. |
+| | Jurors get one hearing, for blocks from before the deadline. | Chosen. It is called off once no node misses a juror. |
 | [Jurors that all missed a list](bugs/jurors-wait-for-each-other.md) | Draw the jury again at each start. | Not built. It fails if the network grew during the stop, and a thief only has to connect earlier. |
-| | No jury at a start. | Chosen. |
+| | No jury at a start. | Chosen first. Any restart let a thief in. |
+| | At a start, only jurors that ran meanwhile, if they are three. | Chosen. |
 
 Both choices open a hole, and any fix must. A stopped holder and an old accomplice that lies about ages send the same messages. So do new nodes that saw the key return, and a thief's. Losing nothing confirmed comes first, and retiring the key closes both holes.
 
@@ -100,8 +101,8 @@ Giving no receipt for a late block was built, and ends this loss. But a publish 
 - A removed key's history that fits is taken whole, which can leave the producers an eighth of a small node's room until it expires.
 - An accomplice that lies about ages, or about a partition, looks like an honest minority. All removed keys together can then take the room that is free, but for an eighth. Retiring the key ends that.
 - Most of a node's peers together can give one key all of its room.
-- A juror that lies about ages can extend a removed key for one more hour, at a time of its choice.
-- A thief with most of a node's peers extends a removed key when that node starts, if he had a third of them at the removal, or once the jury has left.
+- A juror that lies about ages can extend a removed key for one more hour, at a time of its choice, unless the hearing has been called off.
+- A thief with most of a node's peers extends a removed key when that node starts along with its jurors, if he had a third of them at the removal, or once the jury has left.
 - Holders that return after the hour are not heard if they are in no running node's jury, or if the hearing is over. Nodes behind NAT are in none.
 - A key of which the store has no record, as one that never published, has the peers of the last start as its jury.
-- If a running node and over two thirds of its jury missed the same list, one of them must restart.
+- If a running node and over two thirds of its jury missed the same list, they must be given that list.

@@ -75,10 +75,8 @@ func TestMostOfTheOldPeersCannotExtendARemovedKeyThoughTheyRemoveItToo(t *testin
 	wantNoExtension(t, func(w *world) []*block.Header { return w.conspire(w.nodes[0], w.nodes[:6]...) })
 }
 
-// They look like peers that saw the key return while the node was down: see journal/changes-of-producers.md.
 func TestNewcomersCannotExtendARemovedKeyOnANodeThatStartsAmongThem(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the node has taken block")
 	wantNoExtension(t, func(w *world) []*block.Header {
 		forged := w.conspire(w.nodes[0])
 		w.nodes[9].restart(nil)
@@ -309,10 +307,27 @@ func longRemoved(t *testing.T) (*world, *block.Header) {
 	return w, last
 }
 
-// It looks like a holder that was stopped: see journal/changes-of-producers.md.
-func TestAnOldPeerThatLiesAboutAgesCannotExtendARemovedKeyAfterItsHour(t *testing.T) {
+// awaitingAJuror is longRemoved with a seventh node, which has been down since the removal. So the hearing is still to come.
+func awaitingAJuror(t *testing.T) (*world, *block.Header) {
+	w := newWorld(t, 7, 1)
+	last := w.history(1, 1, 100)[0]
+	w.setNetwork(w.nodes, removing)
+	w.nodes[6].kill()
+	w.run(2 * window)
+	return w, last
+}
+
+// It looks like a peer that has the block from a holder that was stopped: see journal/changes-of-producers.md.
+func TestAnOldPeerCannotExtendARemovedKeyWhileAnotherIsMissing(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "has taken the block")
+	if w, last := awaitingAJuror(t); w.nodes[5].holds(w.backdate(w.nodes[1], last, 2*window)) {
+		t.Error("the node has taken the block")
+	}
+}
+
+func TestAnOldPeerThatLiesAboutAgesCannotExtendARemovedKeyAfterItsHour(t *testing.T) {
+	t.Parallel()
 	if w, last := longRemoved(t); w.nodes[5].holds(w.backdate(w.nodes[1], last, 2*window)) {
 		t.Error("the node has taken the block")
 	}
@@ -320,15 +335,15 @@ func TestAnOldPeerThatLiesAboutAgesCannotExtendARemovedKeyAfterItsHour(t *testin
 
 func TestAJurorIsNoWitnessForABlockFromAfterTheHour(t *testing.T) {
 	t.Parallel()
-	if w, last := longRemoved(t); w.nodes[5].holds(w.backdate(w.nodes[1], last, window/2)) {
+	if w, last := awaitingAJuror(t); w.nodes[5].holds(w.backdate(w.nodes[1], last, window/2)) {
 		t.Error("the node has taken the block")
 	}
 }
 
 func TestOnlyAJurorIsALateWitness(t *testing.T) {
 	t.Parallel()
-	w, last := longRemoved(t)
-	newcomer := &node{world: w, index: 6, private: keyOf(6), key: ident.KeyOf(keyOf(6)), disk: memfs.New()}
+	w, last := awaitingAJuror(t)
+	newcomer := &node{world: w, index: 7, private: keyOf(7), key: ident.KeyOf(keyOf(7)), disk: memfs.New()}
 	w.nodes = append(w.nodes, newcomer)
 	newcomer.start()
 	w.ready(newcomer)
@@ -341,7 +356,7 @@ func TestOnlyAJurorIsALateWitness(t *testing.T) {
 
 func TestJurorsGetOneHearingThoughTheNodeRestarts(t *testing.T) {
 	t.Parallel()
-	w, last := longRemoved(t)
+	w, last := awaitingAJuror(t)
 	last = w.backdate(w.nodes[1], last, 2*window)
 	w.run(2 * window)
 	w.nodes[5].restart(nil)

@@ -93,9 +93,11 @@ type Bases interface {
 
 // Endings is what this package needs of history.Endings, which decides where closed histories end.
 type Endings interface {
+	Final(l *logs.Log) bool
 	NoteExcluded(l *logs.Log, from *peer.Peer, entries []wire.Entry)
 	SeekEnd(l *logs.Log, respondents Respondents)
 	SeekExcluded(r *Row, h wire.Head)
+	UpFor() time.Duration
 }
 
 // Records is what this package needs of replica.Records, which follows the keys that sign here or behind this sentry.

@@ -21,7 +21,9 @@ import (
 // deadline the key's jury decides, which is some peers that the node knew at the removal:
 //
 //   - One juror is a witness for blocks from before the deadline. The first such block opens the only hearing, which lasts a window.
-//   - Most peers need a third of the jury, except at a start. The jurors may then have missed the same list.
+//     It is called off if nobody is missing: see hearing.go.
+//   - Most peers need a third of the jury. At a start, jurors that were down when the node was may have missed the same list.
+//     So only the others count, and only if they are several: fewer would be no quorum for the start either.
 
 func juror(key ident.Key) uint64 { return uint64(wire.ProducerOf(key)) }
 
@@ -42,11 +44,23 @@ func (es *Endings) drawJury(contacts ...*peer.Peer) (jury store.Jury) {
 	return jury
 }
 
-// NoteFirstPeers draws the jury for the keys of whose removal the node has no record, if the store named no peer at the start.
-func (es *Endings) NoteFirstPeers() {
-	if es.firstPeers == (store.Jury{}) && !es.readiness.Starting() {
+// ReviewJuries does what waits for the end of a start. If the store named no peer then, it draws the jury for the keys of whose
+// removal the node has no record.
+func (es *Endings) ReviewJuries() {
+	if es.readiness.Starting() {
+		es.lastStarting = es.node.Now()
+		return
+	}
+	if es.firstPeers == (store.Jury{}) {
 		es.firstPeers = es.drawJury(es.node.Contacts()...)
 	}
+	es.lastInTouch = es.node.Now()
+	es.nextCallOff()
+}
+
+// UpFor returns how long ago the node's last start ended. It may have missed lists before that.
+func (es *Endings) UpFor() time.Duration {
+	return es.node.Now() - max(es.lastStarting, es.node.Started)
 }
 
 func (es *Endings) juryOf(l *logs.Log) store.Jury {
@@ -61,11 +75,25 @@ func (es *Endings) sits(l *logs.Log, p *peer.Peer) bool {
 
 // juryAllows reports whether enough jurors hold what most peers do. Those that are gone do not count.
 func (es *Endings) juryAllows(l *logs.Log, holds func(*peer.Peer) bool) bool {
-	if es.takesAnyPeer(l) || l.Former && es.readiness.Starting() {
+	if es.takesAnyPeer(l) {
 		return true
 	}
-	present := slices.DeleteFunc(slices.Clone(es.node.Contacts()), func(p *peer.Peer) bool { return p.Suspect() || !es.sits(l, p) })
-	return 3*local.Count(present, holds) >= len(present)
+	peers, fewest := es.answering(), 0
+	if l.Former && es.readiness.Starting() {
+		peers, fewest = es.ranMeanwhile(), local.Several
+	}
+	present := slices.DeleteFunc(peers, func(p *peer.Peer) bool { return !es.sits(l, p) })
+	return len(present) < fewest || 3*local.Count(present, holds) >= len(present)
+}
+
+// ranMeanwhile returns the ready peers that have been running since before the node's present absence.
+func (es *Endings) ranMeanwhile() (peers []*peer.Peer) {
+	for _, r := range es.heads.Rows() {
+		if r.Vouches() && !r.Peer.Gone && r.UpSince < es.lastInTouch {
+			peers = append(peers, r.Peer)
+		}
+	}
+	return peers
 }
 
 // hearLate lets in a closed key's block that a peer has listed after the deadline, and that nothing else lets in.

@@ -35,13 +35,15 @@ func (t *tree) correctedBy(b, other Block) bool {
 	} else if b.Seq > t.rejected || b.Hash != other.Hash {
 		return false
 	}
-	b, other = t.asHanded(b), t.asHanded(other)
+	if b.Replaces && other.Replaces {
+		b, other = t.asHanded(b), t.asHanded(other)
+	}
 	return corrects(b, other) || relabels(b, other)
 }
 
-// asHanded returns a block as rejected if the mark remembers that it came so.
+// asHanded returns a replacement as rejected if the mark remembers that it came so.
 func (t *tree) asHanded(b Block) Block {
-	b.Rejected = b.Rejected || b.Replaces && slices.Contains(t.had, rejectedID(b))
+	b.Rejected = b.Rejected || slices.Contains(t.had, rejectedID(b))
 	return b
 }
 

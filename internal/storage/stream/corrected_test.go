@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -58,4 +59,25 @@ func TestOfTwoReplacementsTheLaterLabelIsTheCorrection(t *testing.T) {
 	}
 	t.Run("saved last", func(t *testing.T) { wantRight(t, "wrong", "right") })
 	t.Run("saved first", func(t *testing.T) { wantRight(t, "right", "wrong") })
+}
+
+func TestAnOriginalLabelIsNoCorrectionOfItsRejectedReplacement(t *testing.T) {
+	wantLastLabelAfterItsRejection(t, false)
+}
+
+// The node and the position are those of "saved first", where the other label is the right one.
+func TestAnEarlierReplacementIsNoCorrectionOfARejectedOne(t *testing.T) {
+	knownbug.Expect(t, "the reader gets the label")
+	wantLastLabelAfterItsRejection(t, true)
+}
+
+func wantLastLabelAfterItsRejection(t *testing.T, earlierReplaces bool) {
+	earlier := signed(2, withHeader(2, func(h *block.Header) { h.Label, h.Replaces = "earlier", earlierReplaces }))
+	last := signed(2, withHeader(2, relabelled))
+	s := storeWith(t, earlier[0], earlier[1], last[1])
+	last[1].Rejected = true
+	events := expect(t, stream.Follow(s, readerOf(t, last).place()), "conflict(a2)? +a2?")
+	if got := events[1].Header.Label; got != last[1].Header.Label {
+		t.Errorf("the reader gets the label %q", got)
+	}
 }

@@ -84,7 +84,7 @@ func (ps *peers) heard(p *streamPeer, height int64) {
 	applied, lags := ps.chain.current()-1, ps.lags()
 	lead := height - ps.comet.BlockStore().Height()
 	// A private peer may have no way to the chain but this node.
-	if lead >= 0 && !ps.comet.Switch().IsPeerUnconditional(p.id) {
+	if lead >= 0 && !slices.Contains(ps.private, p.key) {
 		ps.given.heard(p, ps.pool, lags)
 	}
 	due, now := p.backlog.release(height, applied, lead > 1 || lags)

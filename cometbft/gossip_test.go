@@ -189,3 +189,17 @@ func TestANodeThatLaggedBeforeACutOffersItsLastTransactionsAsPosts(t *testing.T)
 	next.tell(node, 100)
 	next.expect(cometbft.PostField+"sent", "unsent")
 }
+
+func TestAServerOfStateSyncCountsAsAWayToTheChain(t *testing.T) {
+	e := embed(t, 1, 3)
+	node := e.run()
+	nodetest.Until(t, "there is a state, which spares the sync", func() bool { return node.Comet().BlockStore().Height() > 1 })
+	must(t, node.Close())
+	s := e.config.Comet.StateSync
+	s.Enable, s.TrustHeight, s.TrustHash = true, 1, strings.Repeat("00", 32)
+	s.RPCServers = []string{e.nodes[1].Key.String(), e.nodes[2].Key.String()}
+	node = e.run()
+	if e.gossiper(e.startPlain(1)).tell(node, 1_000_000); node.Carriers() != 1 {
+		t.Error("it counts as a private peer")
+	}
+}

@@ -76,6 +76,7 @@ type Node struct {
 	metrics   *p2p.Metrics
 	databases []dbm.DB
 	servers   []larkcast.Key // of state sync
+	private   []larkcast.Key // the peers for which it is a sentry
 	committed committed
 	unheard   atomic.Pointer[addresses] // as the peers were last told
 
@@ -119,7 +120,7 @@ func Start(ctx context.Context, c Config) (_ *Node, err error) {
 		return nil, err
 	}
 
-	n := &Node{log: c.Logger.With("module", "larkcast"), pool: newPool(), servers: servers, halted: make(chan struct{})}
+	n := &Node{log: c.Logger.With("module", "larkcast"), pool: newPool(), servers: servers, private: slices.Clone(c.Larkcast.PrivatePeers), halted: make(chan struct{})}
 	n.ctx, n.fail = context.WithCancelCause(context.Background())
 	defer func() {
 		if err != nil {

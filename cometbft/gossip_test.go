@@ -19,6 +19,7 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/cometbft"
 	"github.com/larkcast/larkcast/cometbft/internal/testnet"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -173,6 +174,17 @@ func TestWhatANodeThatLagsOffersToItsNextPeer(t *testing.T) {
 
 // It may never be level, so what a cut can have swallowed must not wait for that.
 func TestANodeThatLaggedBeforeACutOffersItsLastTransactionsAsPosts(t *testing.T) {
+	peerAfterACut(t).expect(cometbft.PostField+"sent", "unsent")
+}
+
+// Such a peer skips the mark, and the node cannot tell it from one that heeds it.
+func TestANodeThatLaggedBeforeACutRepeatsNothingThroughAnEarlierRelease(t *testing.T) {
+	knownbug.Expect(t, "the peer got")
+	peerAfterACut(t).expect("unsent")
+}
+
+// peerAfterACut returns the next peer of a node that lags, has given "sent" to a peer that it then lost, and has since taken "unsent".
+func peerAfterACut(t *testing.T) *gossiper {
 	e, node, _ := oneOfFour(t)
 	submit := func(tx string) { must(t, node.Comet().Mempool().CheckTx([]byte(tx), nil, mempool.TxInfo{})) }
 	for _, n := range e.nodes[1:] {
@@ -187,7 +199,7 @@ func TestANodeThatLaggedBeforeACutOffersItsLastTransactionsAsPosts(t *testing.T)
 	submit("unsent")
 	next := e.gossiper(e.startPlain(2))
 	next.tell(node, 100)
-	next.expect(cometbft.PostField+"sent", "unsent")
+	return next
 }
 
 func TestAServerOfStateSyncCountsAsAWayToTheChain(t *testing.T) {

@@ -31,7 +31,8 @@ On real processes, a full node took a sound and a failing transaction, and 0.3 s
 ## What is left
 
 - With `discard_abci_responses` a start cannot tell what succeeded, and to refuse all [loses a resend](resent-transaction-is-dropped.md). `TestAPeerBringsNoTransactionBackToARestartedNodeThatDiscardsResults` is expected to fail.
-- The mark covers two minutes, and peers of `f7e2ce67` ignore it. So a node that lagged can still repeat its last transactions after a longer silence, by which time CometBFT's own connections have ended too.
+- Peers of `f7e2ce67` ignore the mark. `TestANodeThatLaggedBeforeACutRepeatsNothingThroughAnEarlierRelease` is expected to fail. To hold back from them would strand what a cut has swallowed, at a node that never catches up.
+- The mark covers two minutes. After a pause of 140 s a node that lagged repeated both, on CometBFT's own layer too. In that run the failing one also came in two blocks in a row, long before the pause ended. A level node repeated none.
 - A failed transaction that is sent again in a cut's first seconds, through a node that has yet to apply its failure, counts as the one that failed. That comes from reading, and was not run.
 
 ## Cost

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -72,4 +73,46 @@ func TestAContactThatFindsRoomCountsDuringARoundOfStandIns(t *testing.T) {
 	}
 	w.nodes[3].alter = nil
 	w.wantCopiesWhenConfirmed(p, p.Header)
+}
+
+// oneReplicaShort has node 0 publish behind a sentry. Node 2 is the only other that runs, and may alter what it sends.
+func oneReplicaShort(t *testing.T, alter func(wire.Message) wire.Message) (*world, *chain.Progress) {
+	w := sharedSentryWorld(t, 1, 0)
+	w.nodes[3].kill()
+	w.nodes[4].kill()
+	w.nodes[2].alter = alter
+	return w, w.nodes[0].answer(w.body(100), 0)
+}
+
+func TestAReplicaBeyondASentryThatGetsANewKeyCountsOnce(t *testing.T) {
+	t.Parallel()
+	for after := time.Second; after < 5*time.Second; after += 300 * time.Millisecond {
+		w, p := oneReplicaShort(t, nil)
+		w.run(after)
+		w.nodes[2].restartWithNewKey()
+		if w.run(20 * time.Second); p.Confirmed || !w.nodes[2].holds(p.Header) {
+			t.Fatalf("with a new key after %v the block is confirmed: %v", after, p.Confirmed)
+		}
+		w.nodes[3].restart(nil)
+		w.wantCopiesWhenConfirmed(p, p.Header)
+	}
+}
+
+func TestAReceiptThatASentryHoldsUpDoesNotCountAMachineTwice(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "confirmed with two copies")
+	var late wire.Message
+	w, p := oneReplicaShort(t, func(m wire.Message) wire.Message {
+		if m.Type() == wire.TypeReceipt {
+			late = m
+		}
+		return m
+	})
+	w.run(4 * time.Second)
+	w.nodes[2].alter = nil
+	w.nodes[2].restartWithNewKey()
+	w.run(10 * time.Second)
+	if w.nodes[0].receive(w.nodes[1], late); p.Confirmed {
+		t.Error("the block is confirmed with two copies")
+	}
 }

@@ -67,3 +67,21 @@ func TestVotesSpreadAfterClocksAreSetBackIntoATimeOfAnEarlierRelease(t *testing.
 	w.run(Window)
 	w.expect(w.nodes, cast, 1)
 }
+
+func TestAVoterIsHeardIfItAndItsSentryStartAfterAllClocksAreSetBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 0)
+	w.nodes[0].hideBehind(w.nodes[1:2])
+	w.vote(w.nodes[:1], 60, time.Minute)
+	w.setClocksBack(50 * time.Second)
+	w.nodes[0].start()
+	w.nodes[1].start()
+	w.nodes[0].hideBehind(w.nodes[1:2])
+	w.run(time.Second)
+	cast := w.vote(w.nodes[:1], 20, time.Minute)
+	w.run(3 * retention)
+	w.expect(w.nodes, cast, 1)
+	if lap := w.nodes[0].window.ownLap(); lap != 0 {
+		t.Errorf("long after that time it still votes in lap %d", lap)
+	}
+}

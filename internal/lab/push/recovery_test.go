@@ -229,6 +229,26 @@ func TestOutagesInARowMakeNoFarLargerBlockLate(t *testing.T) {
 	l.wantPromisesFrom(t, 0)
 }
 
+// The short outage sets a limit of 10 Mbit/s, and the node misses 60 MB in the long one.
+func TestAShortOutageDoesNotThrottleTheCatchUpAfterALongOne(t *testing.T) {
+	t.Parallel()
+	l, all := newLAN(t, 7, 1, "duration=39s", "blocks.size=500000", "votes.rate=50", "drain=45s"), 1.0
+	slots := l.Plan.Slots
+	for i := 5; i < 10; i++ {
+		slots[i].Size = 12_000_000
+	}
+	l.failAsBlocksEnd(2)
+	long := plan.Fault{Kind: scenario.Degrade, At: slots[5].At - time.Second, For: 24 * time.Second, Nodes: []int{l.other}, Link: link.Conditions{Loss: &all}}
+	l.Plan.Faults = append(l.Plan.Faults, long)
+	n := run(t, l.Trial).Record.Nodes[l.other]
+	if n.Counters["link_down_cuts"] == 0 {
+		t.Fatal("the short outage set no limit")
+	}
+	if took := n.Saves[len(n.Saves)-1].At - long.At - long.For; len(n.Saves) < len(slots) || took > promised {
+		t.Errorf("it had %d of %d blocks, %v after its return", len(n.Saves), len(slots), took)
+	}
+}
+
 // failAsBlocksEnd begins an outage near the end of some blocks of 500 KB.
 func (l lan) failAsBlocksEnd(slots ...int) {
 	all := 1.0

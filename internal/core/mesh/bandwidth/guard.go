@@ -46,9 +46,13 @@ func (g *guard) sent(at env.Time) {
 // add takes a datagram of which some bytes are data, and reports whether that sets a limit: it ends a bar which began amid a burst.
 func (g *guard) add(at env.Time, bytes, data int) (tripped bool) {
 	silence := max(0, at-g.at)
-	if g.unanswered > g.at && at-g.unanswered > leastBar/2 && silence < longestBar {
+	switch {
+	case g.unanswered <= g.at || at-g.unanswered <= leastBar/2:
+	case silence < longestBar:
 		tripped = g.barred(at)
 		g.most, g.mean = inflow{}, 0
+	default: // The link has outages, which explain the bars too. No limit has room for the backlog of a long one.
+		g.until = min(g.until, at+lastingHold)
 	}
 	if data < bytes {
 		g.trainAt = at
@@ -111,6 +115,6 @@ func (e *Estimator) heedGuard(at env.Time, carrier wire.Type, bytes int) {
 			e.Guarded()
 		}
 	case e.down.guarded && e.down.limits(now):
-		e.down.found = max(e.guard.limit(), guardRoom*e.Demand())
+		e.down.found, e.down.until = max(e.guard.limit(), guardRoom*e.Demand()), min(e.down.until, e.guard.until)
 	}
 }

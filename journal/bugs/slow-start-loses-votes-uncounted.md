@@ -23,6 +23,10 @@ Until a poll is answered, polls begin 5 s before the start, and those slots stay
 After 15 to 20 s peers have forgotten the slots, and have only totals of 4.2 s, which fit neither end of that window. Counting the earlier periods whole would tell of up to twice too many, and was not tried.
 `TestANodeThatStartsCutOffForLongCountsWhatItLacksOfItsFirstWindow` is expected to fail.
 
+[A fix is built](../alternatives/counts-of-slots.patch). The census keeps a count for each slot, for 1 MB after 19 hours, and a node that is first answered late asks for those of its first window.
+After cuts of 20 s to 3 minutes, readers are then told of exactly the 199 lost votes, where they are now told of 43 to 199. It is not merged, because it changes the wire and no tester has tried it.
+It also changes the test: no count shows on which side of the start the votes of its own slot were cast.
+
 A default stream can still be told of the owed votes from the 2 s before the start, if their period is compared before they have been fetched.
 
 ## Cost

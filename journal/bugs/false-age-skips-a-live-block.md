@@ -26,15 +26,15 @@ It applies when the block is saved, so the pull still takes an old backlog for o
 A node that restarts while it is behind keeps its backlog for longer: at most for a whole retention from its restart.
 It drops that sooner if it needs the room. A disk for 102 minutes of blocks kept up (`TestATightDiskKeepsUpAfterARestartDuringCatchUp`).
 
-## Nodes that cannot disprove the age
+## What is left
 
-The bug remained where the nodes that fetch the block were new, or had been away for as long as the false age. They get the same bytes whether the holder published it an hour ago or just now.
-We had argued that taking every such block for new would make a network of two outgrow its disks. A second reader (a model) pointed out that downtime lets a full disk drop it.
+**Open** where the nodes that fetch the block are new, or were away for as long as the false age. `TestAFalseAgeThatNoNodeCanDisproveMakesNoJoinerSkipALiveBlock` is expected to fail.
+They get the same bytes whether the holder published the block an hour ago or just now. A signed time would not help, since this holder is the producer.
+Only a rule that takes every such block for new serves both runs. Each node that catches up from one holder would then begin the retention afresh, so a network of two would outgrow its disks. `TestATrueAgeIsKeptThoughOnlyOnePeerHasTheBlock` forbids that.
 
-So an age that no second peer gives now counts for a minute, and the rest as downtime. `TestAFalseAgeThatNoNodeCanDisproveMakesNoJoinerSkipALiveBlock` shows it.
-`TestATrueAgeIsKeptThoughOnlyOnePeerHasTheBlock` demanded the very trust that was the bug. It now adds the downtime to the age, and `TestATightDiskKeepsUpAfterCatchUpFromItsOnlyPeer` checks what it was there to protect.
+A second reader (a model) found two gaps. **Left to try:** a new node could keep an only holder's age as downtime, as a restarted one does, and drop such blocks first if it needs room. Then no disk is outgrown, though that test would have to change. And a signed time would stop an only holder that is not the producer, such as its sentry.
 
-A node that catches up from one holder keeps that backlog for up to a whole retention, unless it needs the room. In a simulated network of two, with a retention of 90 blocks, it still had 57 blocks where it had had 26.
-With room for 110, the slowest confirmation took 3.3 s instead of 0.3 s. With room for 102 it took 9.4 s under both rules.
+## An attempt that failed
 
-Two holders that tell the same lie still succeed, as the threat model has always said: they look like the honest peers of any joiner. Nodes of earlier releases and those behind sentries still take one holder's word.
+[An age that no second peer gives counted for a minute, and the rest as downtime](../alternatives/lone-age-as-downtime.patch), which a full disk may drop. That passed the open test, and a simulated network of two kept up on tight disks.
+A tester (a model) then [stopped a chain with it](lone-age-fills-the-disks.md), so it is undone.

@@ -85,7 +85,7 @@ func (ws *Wants) nextHolder(l *logs.Log, c *ageCheck) (holder *peer.Peer, more b
 		if c.tries < ageTries && (holder != nil || !ws.heads.KnowsHolders()) {
 			break
 		}
-		c.wants[0].doubt, c.wants[0].oneWord = nil, true
+		c.wants[0].doubt = nil
 	}
 	if len(c.wants) > 0 && holder == nil {
 		c.tries++
@@ -98,17 +98,11 @@ func (ws *Wants) nextHolder(l *logs.Log, c *ageCheck) (holder *peer.Peer, more b
 }
 
 // savedAge returns the age that a block is saved with. A second holder may only repeat the first. So unless it is a sentry's, a great age counts
-// only as far back as the node's last run, when its peers did not have the block, and on one peer's word only up to minorAge.
-// The rest is kept as downtime, which expires nothing.
+// only as far back as the node's last run, when its peers did not have the block. The rest is kept as downtime, which expires nothing.
 func (ws *Wants) savedAge(w *Want) (age, downtime time.Duration) {
 	born := w.Born
-	if w.Noted-born > minorAge && w.Header.Seq >= w.Log.Base && !ws.node.Table.BehindSentries() {
-		if ws.ranBefore {
-			born = max(born, ws.node.Started-ws.node.Store.LastStop())
-		}
-		if w.oneWord {
-			born = max(born, w.Noted-minorAge)
-		}
+	if w.Noted-born > minorAge && ws.ranBefore && w.Header.Seq >= w.Log.Base && !ws.node.Table.BehindSentries() {
+		born = max(born, ws.node.Started-ws.node.Store.LastStop())
 	}
 	return max(ws.node.Now()-born, time.Nanosecond), w.Downtime + born - w.Born // zero would say that this node has made the block
 }

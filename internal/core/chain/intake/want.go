@@ -24,7 +24,6 @@ type Want struct {
 	Noted   env.Time
 	charged limits.Allowance // to its producer, and given back unless it is saved
 	doubt   *ageCheck        // set while Born is the word of one peer, and long ago
-	oneWord bool             // no second peer has given its age
 	// news says that the header was the highest of its producer's when a ready node first saw it.
 	news bool
 	body []byte // set from its arrival until it is saved

@@ -42,3 +42,5 @@ The heads now have a sum of the keys, from when peers had told where all their h
 The sum goes with the next write of the heads, so it costs no sync. A crash before that, or a store of an earlier release, costs one needless wait.
 
 `TestANewStreamWaitsForAKeyThatWasListedDuringAStop` failed without it. `TestANewStreamWaitsForAKeyThatTheLastRunListedAndCouldNotAskAbout` and `TestARestartWithTheSameKeysHoldsUpNoNewStream` guard both sides of the rule.
+
+**Open.** A second reader (a model) found that the gap still comes if the node hears no peer during the wait's 10 s. `TestANewStreamWaitsForANewlyListedKeyOnANodeThatIsLongCutOff` is expected to fail. No fix was tried.

@@ -24,3 +24,7 @@ An empty stream whose connection timed out before the stop is not counted either
 ## Cost
 
 An empty stream that has just been closed now delays a stop as any other does: by a round trip, by 1 s with a peer of `f7e2ce67`, and by 2 s with a dead one.
+
+## What is left
+
+The empty stream whose connection timed out is still lost in silence. A second reader (a model) added `TestTheLostEndOfAStreamCountsThoughItsConnectionTimedOutBeforeTheStop`, whose case `empty` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -58,6 +59,19 @@ func TestANewStreamWaitsForAKeyThatTheLastRunListedAndCouldNotAskAbout(t *testin
 		n.world.run(6 * time.Minute)
 		n.world.isolate()
 		n.restart(nil)
+	})
+}
+
+func TestANewStreamWaitsForANewlyListedKeyOnANodeThatIsLongCutOff(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "and a gap: true")
+	wantNoGapAfterListing(t, func(n *node) {
+		n.world.setNetwork(nil, n.rejoinWithOneProducer())
+		n.world.isolate(n.index)
+		n.restart(nil)
+		n.world.run(11 * time.Second)
+		n.world.isolate()
+		n.world.redial()
 	})
 }
 

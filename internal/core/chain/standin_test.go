@@ -116,3 +116,11 @@ func TestAReceiptThatASentryHoldsUpDoesNotCountAMachineTwice(t *testing.T) {
 		t.Error("the block is confirmed with two copies")
 	}
 }
+
+func TestStandInsConfirmABlockWhoseBytesAreAllAlike(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "not within 10s: the block is confirmed")
+	w := besideFullDisks(t)
+	p := w.nodes[0].answer(make([]byte, 100), 0)
+	w.wantCopiesWhenConfirmed(p, p.Header)
+}

@@ -338,6 +338,32 @@ func TestANodeThatStopsDeliversTheEndOfAStreamOrCountsIt(t *testing.T) {
 	}
 }
 
+func TestTheLostEndOfAStreamCountsThoughItsConnectionTimedOutBeforeTheStop(t *testing.T) {
+	for name, size := range map[string]int64{"written": 10_000, "empty": 0} {
+		t.Run(name, func(t *testing.T) {
+			if size == 0 {
+				knownbug.Expect(t, "Flush counted nothing")
+			}
+			pair(t, func(t *testing.T, a, b *node) {
+				near, far := a.connect(t, b, "sink")
+				_, err := near.Write(make([]byte, size))
+				must(t, err)
+				_, err = io.CopyN(io.Discard, far, size)
+				must(t, err)
+				time.Sleep(keepEvery + time.Second)
+				b.deaf.Store(true)
+				must(t, near.Close())
+				time.Sleep(3 * idleLimit) // the writer's wait begins only once the reader has given up
+				unread := a.Flush()
+				must(t, a.Close())
+				if _, err := io.ReadAll(far); err != nil && unread == 0 {
+					t.Errorf("Flush counted nothing, and the reader got %v", err)
+				}
+			})
+		})
+	}
+}
+
 func TestAReaderThatStopsWithAllBytesIsOwedNoEnd(t *testing.T) {
 	for _, size := range []int64{0, 10_000} {
 		pair(t, func(t *testing.T, a, b *node) {

@@ -39,3 +39,4 @@ To that producer, a sentry that passes on two validators' receipts sends the sam
 It would also tell a stranger which sentry shields which validator.
 
 A second reader (a model) broke this proof for validators that the network lists as voters or producers, since nobody can make up such a key. **Left to try:** count relayed receipts that a listed key has signed. They would have to spread as votes do, to hide the sentry.
+That has not been built. It needs signed receipts on the wire, and would leave the bug for validators that no list names, as in the test.

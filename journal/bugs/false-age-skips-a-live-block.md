@@ -32,7 +32,7 @@ It drops that sooner if it needs the room. A disk for 102 minutes of blocks kept
 They get the same bytes whether the holder published the block an hour ago or just now. A signed time would not help, since this holder is the producer.
 Only a rule that takes every such block for new serves both runs. Each node that catches up from one holder would then begin the retention afresh, so a network of two would outgrow its disks. `TestATrueAgeIsKeptThoughOnlyOnePeerHasTheBlock` forbids that.
 
-A second reader (a model) found two gaps. **Left to try:** a new node could keep an only holder's age as downtime, as a restarted one does, and drop such blocks first if it needs room. Then no disk is outgrown, though that test would have to change. And a signed time would stop an only holder that is not the producer, such as its sentry.
+A second reader (a model) found two gaps. A new node could keep an only holder's age as downtime, as a restarted one does, and drop such blocks first if it needs room. Then no disk is outgrown, though that test would have to change. And a signed time would stop an only holder that is not the producer, such as its sentry.
 
 ## An attempt that failed
 

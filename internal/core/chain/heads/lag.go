@@ -28,10 +28,14 @@ const (
 
 // Overdue reports whether the node awaits a block that a claim's peer has held for SettleTime, or has no room for it.
 // Far above a hole in the peer's history, it is enough that the peer has long held more blocks.
+// A block whose header has yet to come counts if a later header proves that its number was signed.
 func (tb *Table) Overdue(l *logs.Log, cl *Claim) bool {
 	set := tb.claimsBy.Of(l)
 	if tb.limiter.LimitOf(l) != "" {
 		return l.LacksLongHeld(&cl.Head) || set.siblingDue != 0 && tb.node.Now() >= set.siblingDue && tb.logs.ShowsSibling(l, &cl.Head)
+	}
+	if next, _ := tb.wants.Between(l, l.Through+1, l.Through+1); len(next) == 0 && l.Through < l.Top && tb.awaitsList(l, cl) {
+		return true
 	}
 	wants, _ := tb.wants.Between(l, l.Base, cl.Top) // lower ones are fetched only for a stream
 	return slices.ContainsFunc(wants, func(w *intake.Want) bool {
@@ -131,8 +135,12 @@ func (tb *Table) CurrentLags() []Lag {
 
 // MayBeOverdue is overdue, but counts blocks whose headers are yet to be listed too.
 func (tb *Table) MayBeOverdue(l *logs.Log, cl *Claim) bool {
-	unmet := l.LacksLongHeld(&cl.Head) && !tb.wants.Surveyed(l, cl.Counted) && cl.Settled <= cl.target || tb.logs.ShowsSibling(l, &cl.Head)
-	return tb.Overdue(l, cl) || cl.Open && !cl.Expired() && unmet
+	return tb.Overdue(l, cl) || tb.awaitsList(l, cl) || cl.Open && !cl.Expired() && tb.logs.ShowsSibling(l, &cl.Head)
+}
+
+// awaitsList reports whether a claim's peer is still being asked for a number that it has long held, and the node lacks.
+func (tb *Table) awaitsList(l *logs.Log, cl *Claim) bool {
+	return cl.Open && !cl.Expired() && l.LacksLongHeld(&cl.Head) && !tb.wants.Surveyed(l, cl.Counted) && cl.Settled <= cl.target
 }
 
 // UnlistedLags returns the lags on unlisted producers by the peers' last answers, current or not.

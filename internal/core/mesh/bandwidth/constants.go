@@ -180,6 +180,8 @@ const (
 	leastHold, wasteRatio, longestHold = 600 * time.Millisecond, 50, time.Minute
 	// Peers are told of a limit that has lastingHold left.
 	lastingHold = 3 * time.Second
+	// A limit that withholds votes is ended in vain once in longestHold, after mostTries. More floods a policer more often.
+	mostTries = 2
 	// A burst is spent over about burstTime. What the rate brings in reserveTime is left of it, since an error of the rate looks like a burst.
 	burstTime, reserveTime = 100 * time.Millisecond, 300 * time.Millisecond
 	// deepestCut is the least that one cut leaves of the pace.

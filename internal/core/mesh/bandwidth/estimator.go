@@ -34,10 +34,12 @@ type Estimator struct {
 	Reserved func() bool
 	// Full, if set, reports that catch-up fills the downlink, and knows its rate from that. A train waits for it to end.
 	Full func() bool
-	// Guarded, if set, is called when peers must learn of the rates at once, or their next push may cut the node off.
-	Guarded func()
+	// Tell is called when peers must learn of the rates at once, or their next push may cut the node off or leave out its votes.
+	Tell func()
 	// Demand returns the bytes a second of the latest blocks, or of the votes if that is more, whether or not they have come.
 	Demand func() float64
+	// VoteDemand is the same for the votes alone.
+	VoteDemand func() float64
 
 	env    *env.Env
 	table  peer.Table
@@ -65,6 +67,7 @@ type Estimator struct {
 	guard      guard
 	// limitedUntil is when DownlinkLimits may next bring a train forward.
 	limitedUntil env.Time
+	trials       trials
 }
 
 // direction is the uplink or the downlink.
@@ -101,7 +104,8 @@ func New(c Config) *Estimator {
 	e.up.sampler.period, e.down.sampler.period = upProbePeriod, downProbePeriod
 	e.up.majority, e.down.majority = upMajority, downMajority
 	e.up.cuts, e.down.cuts = "link_cuts", "link_down_cuts"
-	e.Demand = func() float64 { return 0 }
+	none := func() float64 { return 0 }
+	e.Demand, e.VoteDemand, e.Tell = none, none, func() {}
 	e.recall(c.Remembered)
 	return e
 }
@@ -155,6 +159,7 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, wait
 	if e.underrated.add(e.env.Now(), bytes, gain*e.down.rate, underratedFor) || full {
 		e.onFull(&e.down, trainReserve/2)
 	}
+	e.trials.carried(bytes)
 	e.sampleArrival(from, bytes, e.env.Now()-waited)
 	e.carried(&e.down, bytes*int(1+min(from.Skipped, fullSay)))
 }

@@ -196,6 +196,10 @@ func (e *Estimator) judge(d *direction) {
 	if d.cut(now); d == &e.down && !limited && !alike(d.found, d.rate) {
 		e.onCongestion(d)
 	}
+	if e.withholdsVotes(d) {
+		e.trials.toPass = 0
+		e.Tell() // until peers know, their votes crowd out the blocks
+	}
 }
 
 // shared reports whether most peers have been losing data since some time, and whether reports that are still due could show that.

@@ -111,9 +111,8 @@ func (e *Estimator) heedGuard(at env.Time, carrier wire.Type, bytes int) {
 	case e.guard.add(at, bytes, data) && e.table != nil && len(e.table.Within(ident.Subtree{})) > 1: // a lone peer may just have restarted
 		e.env.Count(e.down.cuts)
 		e.down.set(now, e.guard.limit(), e.guard.hold)
-		if e.down.guarded = true; e.Guarded != nil {
-			e.Guarded()
-		}
+		e.down.guarded = true
+		e.Tell()
 	case e.down.guarded && e.down.limits(now):
 		e.down.found, e.down.until = max(e.guard.limit(), guardRoom*e.Demand()), min(e.down.until, e.guard.until)
 	}

@@ -116,6 +116,9 @@ func (e *Estimator) measured(d *direction, via *peer.Peer, id uint16, b bounds) 
 		d.hopeful = b.lower > tolerance*before
 		e.schedule(d, d.bound(b, via))
 		d.followTrains(before, d.rate)
+		if e.withholdsVotes(d) {
+			e.tryWithoutLimit(b.lower)
+		}
 		if d == &e.up && alike(b.upper, d.rate) {
 			e.sendFan()
 		}
@@ -180,7 +183,7 @@ func (e *Estimator) onFull(d *direction, keep float64) {
 
 // measureSoon brings the next train forward, if it could find a faster link.
 func (e *Estimator) measureSoon(d *direction) {
-	if e.table != nil && !d.pending && d.rate*tolerance < d.limit {
+	if e.table != nil && !d.pending && (d.rate*tolerance < d.limit || e.withholdsVotes(d)) {
 		d.fullUntil, d.hopeful = e.env.Now()+fullFor, true
 		d.pause = max(d.pause/3, firstPause) // an extra train does not lengthen the pause
 		d.timer.Within(followUpGap)

@@ -10,4 +10,4 @@
 | Twenty nodes on a slow machine come back at once. | The same run is in time at three times the speed. I have no sum of its cycles, and tried no fix. | `NodesThatShareASlowMachineAreInTimeAfterItsRestart` |
 | Sixty members relay nothing, beside 14 that do. | One copy for each of 73 receivers is 5.2 block sizes a relay, and 5.7 on the wire, where 5 are allowed. [Three fixes failed](members-that-relay-nothing.md). | `MembersThatRelayNothingDoNotRaiseTheRunsMean` |
 | The only other relay corrupts a block, and four nodes are behind hard NAT. | The producer is the one honest relay. One copy for the delegate and one for each of the others is 5.5 block sizes on the wire, with no spare stripe at all. With fewer such nodes, as in 151100687f, only dropping the spare stripes of every small network would keep the mean. | `TheMeanHoldsThoughTheOnlyOtherRelayCorruptsTheBlock` |
-| A node starts beside a producer that is over its rate. | That producer signs 22 blocks in 8 s, and has 20 Mbit/s. One copy takes it 14.5 s, and a start has 10, or 15 with a silent peer. The node [cannot tell them from a backlog](../marginal-schedules.md#not-fixed-commonest-first) that it must save first. [Fewer repeats](one-slow-holder.md) mended 3094f, and eight others still fail. | 72000301f in `SchedulesThatAreStillOpen` |
+| A node starts beside a producer that is over its rate. | That producer signs 22 blocks in 8 s, and has 20 Mbit/s. One copy takes it 14.5 s, and a start has 10, or 15 with a silent peer. The node [cannot tell them from a backlog](../marginal-schedules.md#not-fixed-commonest-first) that it must save first. [Fewer repeats](one-slow-holder.md) left 3094f [at the edge](start-beside-a-burst-3094f.md), and eight others still fail. | 72000301f in `SchedulesThatAreStillOpen` |

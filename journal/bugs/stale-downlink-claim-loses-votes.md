@@ -21,3 +21,41 @@ A rise needs no token. Falls still do, so they bound how many rises there can be
 ## Cost
 
 A round of pings for each second in which a rate grows by 1.4 times. [The figures](downlink-policer-with-a-small-burst.md#cost) cover this change too.
+
+## A second cause
+
+The case still failed in 4 of 27 runs on a busy machine. A developer (a model) logged each train and cut on real nodes.
+
+Trains found 95 Mbit/s within 2 s of the recovery, but the limit of about 2 Mbit/s that the loss had set stayed for 5 to 14 s. It ended only if the trains' estimate had been within a quarter of it.
+In two traces the last cut had gone further than that. In a third the dip was over before the trains agreed on it.
+And it hardly grew with use, which takes two thirds of its rate: peers push at most 70% of an older claim, in lumps.
+
+### Fix
+
+A limit that withholds votes is ended on trial once a train has room for them. If it was a policer, the loss sets it again, and peers are told at once. Only trials that fail are rationed.
+
+| attempt | real runs that failed | mean time of a block behind a policer, s |
+| --- | --- | --- |
+| none | 4 of 27 | 5.6 |
+| two trials and then one a minute, and free ones whenever a train beats the estimate | 4 of 20, all in a third dip | 5.5 |
+| **only failed trials count, and none is free** | 0 of 24 | 3.6 |
+
+The last column is over 12 simulated minutes, in which 1,000 votes of 1 KB a second overflow a policer of 400 or 800 packets a second.
+The 24 runs had a build that also counted trains towards a trial's bytes.
+
+### Test
+
+`TestALimitThatWithholdsVotesEndsWithItsBottleneck` failed without the fix. `TestAPolicerThatTrainsPassIsSeldomFloodedAgain` holds the ration.
+
+### Cost
+
+A round of pings for each trial, and for each cut by 1.4 times under such votes. Behind those policers a node gets 52% of the votes, where it got 53%.
+Five of the 12 runs have a block of over 10 s, as before, but two of the five are others.
+
+## Found on the way, and open
+
+Neither is traced, and no fix was tried.
+
+- Those late blocks took up to 42 s, and now take up to 32. `TestVotesThatOverflowAPolicedDownlinkMakeNoBlockLate` is expected to fail.
+- In the simulator, the voter of 4,000 votes of 1 KB a second can refuse over a third of its casts for 10 s and more after another node's dip. With no dip it refuses none.
+  The counters show many votes with no echo, and sent again. `TestAVoterRefusesNothingOnceAnotherNodesDownlinkHasRecovered` is expected to fail.

@@ -2,6 +2,7 @@ package bandwidth
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
@@ -18,6 +19,11 @@ type arrival struct {
 	times    []env.Time
 	received [2]int // the estimator's count before the first datagram, and after the latest
 	silence  *env.Timer
+	ended    bool // the message that ends it has come
+	// highest is the sender's highest counter so far, at each of the times.
+	highest []uint32
+	// disorder is the longest that a datagram has come after one that was sent behind it.
+	disorder time.Duration
 }
 
 func (e *Estimator) onTrain(from *peer.Peer, m *wire.Train, at env.Time) {
@@ -35,12 +41,27 @@ func (e *Estimator) onTrain(from *peer.Peer, m *wire.Train, at env.Time) {
 		a.train.Fill, a.silence = nil, e.env.NewTimer(func() { e.arrived(from, a) })
 		e.arriving[from] = a
 	}
-	if len(m.Fill) == 0 || len(a.times) == longTrain {
+	full := len(a.times) == longTrain
+	if len(m.Fill) == 0 {
+		a.ended = true
+	} else if !full {
+		a.add(from.Counter, at)
+		a.received[1] = e.received
+	}
+	// Where datagrams overtake each other, those that are missing at the end may still come. If too few have come to show that, other data tells.
+	reorders := a.disorder > 0 || len(a.times) < minTimed && e.overtaken > 0 || len(m.Fill) > 0 && a.ended
+	if full || a.ended && (len(a.times) >= int(a.train.Count) || !reorders) {
 		e.arrived(from, a)
 		return
 	}
-	a.times, a.received[1] = append(a.times, at), e.received
 	a.silence.Reset(trainSilence)
+}
+
+func (a *arrival) add(counter uint32, at env.Time) {
+	if i, _ := slices.BinarySearch(a.highest, counter+1); i < len(a.highest) {
+		a.disorder, counter = max(a.disorder, at-a.times[i]), a.highest[len(a.highest)-1]
+	}
+	a.times, a.highest = append(a.times, at), append(a.highest, counter)
 }
 
 // arrived works out what a train says of the link that was being measured.
@@ -54,7 +75,8 @@ func (e *Estimator) arrived(from *peer.Peer, a *arrival) {
 		return
 	}
 	pace := float64(a.train.Kbit) * wire.Kbit
-	b := trainBounds(a.times, int(a.train.Count), pace)
+	// A slow link draws out the disorder that arose before it. Jitter itself is no longer than an answer may take.
+	b := trainBounds(a.times, int(a.train.Count), pace, min(a.disorder, from.Timeout()))
 	if a.times[len(a.times)-1]-a.times[0] < 4*from.SchedDelay() {
 		b.upper = unbounded.upper // a wait for a processor, at either end, may be all that stretched it
 	}
@@ -69,6 +91,8 @@ func (e *Estimator) arrived(from *peer.Peer, a *arrival) {
 	report := &wire.TrainReport{ID: a.train.ID, LowerKbit: kbit(b.lower)}
 	if !math.IsInf(b.upper, 1) {
 		report.UpperKbit = kbit(b.upper)
+	} else if a.disorder > 0 && gain*b.lower < pace {
+		report.LowerKbit = 0 // jitter has hidden whether the link carries the rate in question
 	}
 	e.uplink.Reply(from, report)
 }
@@ -109,7 +133,7 @@ func (b bounds) below(limit float64) bounds {
 // trainBounds returns the rate of a path, given when the datagrams of a train arrived, and how many
 // were sent at what pace. A slow link spaces them evenly, whereas jitter and a busy host move them in
 // clumps. So how far they stray from an even spacing is how far the train's duration may be off.
-func trainBounds(times []env.Time, sent int, pace float64) bounds {
+func trainBounds(times []env.Time, sent int, pace float64, disorder time.Duration) bounds {
 	delivered := pace * float64(len(times)) / float64(max(sent, len(times)))
 	// The head of a train passes on a shaper's burst allowance, and is what jitter stretches most.
 	times = times[len(times)/3:]
@@ -122,6 +146,11 @@ func trainBounds(times []env.Time, sent int, pace float64) bounds {
 	}
 	noise, bytes := late-early+took/gaps/2+resolution, float64(gaps*fullDatagram)
 	b := bounds{lower: min(bytes/(took+noise).Seconds(), pace), upper: unbounded.upper}
+	// Jitter that holds up each datagram on its own spreads a train without clumps, by as long as it reorders them.
+	// It leaves them about the root of their number of gaps astray. A train that is far more even was spaced by a link behind the jitter.
+	if (late - early).Seconds() > took.Seconds()/math.Sqrt(float64(gaps))/2 {
+		noise = max(noise, disorder)
+	}
 	if took > noise {
 		b.upper = bytes / (took - noise).Seconds()
 	}

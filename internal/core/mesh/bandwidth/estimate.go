@@ -59,6 +59,11 @@ func trainLength(rate float64, span time.Duration) int {
 
 // bound takes one train's bounds.
 func (e *estimate) bound(b bounds, via *peer.Peer) verdict {
+	// A train that is made for a lower rate is shorter. If jitter hides it, that does not speak against the fall.
+	if b == unbounded && e.tested < e.rate {
+		e.tested, e.span = e.rate, maxSpan
+		return open
+	}
 	b.lower = min(b.lower, e.limit, e.rate*maxStep)
 	copy(e.latest[:], e.latest[1:])
 	copy(e.via[:], e.via[1:])

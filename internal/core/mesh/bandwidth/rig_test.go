@@ -19,6 +19,7 @@ type pipe struct {
 	queue, burst int // bytes
 	jitter       time.Duration
 	loss         float64
+	reorders     bool // jitter lets datagrams overtake each other
 
 	freeAt env.Time
 }
@@ -111,12 +112,17 @@ func (r *rig) carry(from, to *node, counter uint32, m wire.Message) {
 		return
 	}
 	jitter := time.Duration(chance.Float64()*float64(from.up.jitter) + chance.Float64()*float64(to.down.jitter))
+	if from.up.reorders || to.down.reorders {
+		delete(from.arrival, to)
+	}
 	from.arrival[to] = max(from.arrival[to]+1, left+20*time.Millisecond+jitter)
 	r.clock.After(from.arrival[to]-r.clock.Now(), func() {
 		if at, passed := to.down.pass(r.clock.Now(), size, chance); passed {
 			r.clock.After(at-r.clock.Now(), func() {
 				sender := cmp.Or(to.tested, from.self)
-				sender.Counter, sender.Skipped, to.heard[from] = counter, counter-to.heard[from], counter+1
+				next := to.heard[from]
+				sender.Counter, sender.Skipped, sender.Overtaken = counter, max(counter, next)-next, counter < next
+				to.heard[from] = max(next, counter+1)
 				to.got += data
 				to.Received(sender, carrier, size, 0)
 				for _, m := range messages {

@@ -26,7 +26,8 @@ The call comes before the node remembers its peers, or a minority would be most 
 
 ## Cost
 
-Such a start takes two exchanges and a round of pings more. A juror pings each contact at most once a second for last calls, and any peer can ask it to. A start with a majority sends nothing new.
+Such a start takes two exchanges and a round of pings more. On real processes on a busy loopback, the median of ten restarts of a validator rose from 0.56 to 0.88 s.
+A start that waited for six silent nodes took 9.3 to 10.2 s with either build. A juror pings each contact at most once a second for last calls, and any peer can ask it to. A start with a majority sends nothing new.
 If most nodes die in a start's last 3 s, the node now needs `force-ready`, as it did if they died earlier.
 
 ## What is left
@@ -37,4 +38,5 @@ A last call for such a start was not built: it has a whole quorum, and would los
 ## Test
 
 `TestAPartitionThatBeginsAsAStartEndsKeepsTheNodeUnready`, `TestAStartThatLosesItsJuryInItsLastSecondWaitsForTheHeal` and `TestAValidatorWhoseSentryIsCutOffAsItsStartEndsIsNotReady` failed before.
+On ten real processes, with a cut about a second before the end, the node was ready in the minority. Now it is not, and is ready 5 s after the heal (one run each).
 `TestJurorsThatDieOrAreNeverSureDelayAStartOnlyForSeconds` holds the bound. `TestAPartitionThatBeginsAfterMostHaveAnsweredAStartKeepsTheNodeUnready` is expected to fail.

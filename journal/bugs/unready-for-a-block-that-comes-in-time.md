@@ -1,6 +1,6 @@
 # A node is unready for a block that still comes in time
 
-**Found by** the random schedules 17790fb, 25000170s and 151101475f. The first is fixed. **The other two are open.**
+**Found by** the random schedules 17790fb, 25000170s, 151101475f, 171000858 and 171100429f. The first is fixed. **The others are open.**
 
 ## The large side of a partition: fixed
 
@@ -22,8 +22,16 @@ A longer wait for all nodes was not built: the small side needs its slack, since
 | schedule | trigger |
 | --- | --- |
 | 25000170s | After a partition, 14 of 18 peers count as having long held four siblings that are 8 to 9.5 s old. The node has their bodies, and its slow disk needs 0.05 s more. |
+| 171000858, 171100429f | The same, with a slow disk in the first and a large block in the second. A head does not say since when a sibling is held, so peers that have just fetched one count from its publishing. |
 | 151101475f | The node's only peer is a producer that has returned with a block which never left it. Its head says that it has long held the block, and the fetch takes over 1.5 s. |
 
-A node must be unready by the tenth second, and cannot know whether a block will come in the last two. Acting later would risk the wrong answer, so no fix was built.
+A node must be unready by the tenth second, and cannot know whether a block will come in the last two. Acting later would risk the wrong answer.
+
+## A fix that failed
+
+We had a node that has kept its contacts count a sibling only from 1.5 s before it heard of it. That cured 171000858, and neither 171100429f nor 25000170s.
+It also left a node ready without a sibling that most peers had held for 10 s, after a partition too brief for any contact to be missed. `TestANodeIsBehindInTimeForASiblingThatABriefPartitionHid` shows that, so we took it out.
+
+**Left to try:** a head could carry the fingerprint that its forks had 7 s before, as it does for its numbers.
 
 `TestNoNodeIsUnreadyForABlockThatStillComesInTime` is expected to fail.

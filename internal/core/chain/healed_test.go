@@ -95,3 +95,23 @@ func TestPeersThatHaveJustFetchedAnOldSiblingMakeNoNodeUnready(t *testing.T) {
 	n.stays(true, 4*time.Second)
 	w.until(6*time.Second, "it is behind", func() bool { return n.Why() == chain.Behind })
 }
+
+// The partition is too short for any contact to be missed.
+func TestANodeIsBehindInTimeForASiblingThatABriefPartitionHid(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	w.spread(w.nodes[0].publish(100))
+	w.run(5 * time.Second)
+	n := w.nodes[5]
+	n.Validate = always(judge.NotYet)
+	w.isolate(n.index)
+	body := w.body(100)
+	for _, holder := range w.nodes[1:5] {
+		holder.push(w.sign(0, 1, ident.Hash{}, body), body)
+	}
+	w.run(4500 * time.Millisecond)
+	w.isolate()
+	if w.run(5500 * time.Millisecond); n.Ready() {
+		t.Error("it is ready without a sibling that most peers have held for 10 s")
+	}
+}

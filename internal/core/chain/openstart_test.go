@@ -114,7 +114,7 @@ func TestARestartNeedsNoOperatorAfterMostNodesHaveDied(t *testing.T) {
 	}
 }
 
-// journal/rare-failures.md has the fixes that failed.
+// journal/bugs/killed-before-the-first-check.md has the fixes that failed.
 func TestANodeThatIsKilledBeforeASlowFirstCheckEndsCountsItself(t *testing.T) {
 	knownbug.Expect(t, "it needs its operator")
 	w := idleWorld(t, 3, 1)

@@ -24,6 +24,15 @@ The start goes on once most of the jury are sure, or one sentry is. If every pee
 Being unsure only delays. The verdict still comes from the rule of 3 s, so a lossy link raises no new false alarm, and a juror that lies can add 4 s.
 The call comes before the node remembers its peers, or a minority would be most of those that its next start knows.
 
+## Two holes in this fix
+
+An independent tester (a model) found them on real processes. Each test failed before.
+
+| hole | fix | test |
+| --- | --- | --- |
+| A peer that took a silent juror's seat counted as sure, by an answer to a Digest that had no last call. | Only an answer that it gave as a juror counts. | `TestAPeerThatTakesASilentJurorsSeatMustAnswerTheLastCall` |
+| With the whole jury gone, the answers of another starting node let the start end. | It waits for a ready peer, and begins again 10 s after the call. | `TestTwoStartsThatLoseTheirJuryDoNotEndOnEachOthersWord` |
+
 ## Cost
 
 Such a start takes two exchanges and a round of pings more. On real processes on a busy loopback, the median of ten restarts of a validator rose from 0.56 to 0.88 s.

@@ -20,3 +20,4 @@
 The block still took 21 to 23 s, since the other relays' first stripes come too. Of 400 schedules with such a link, four had a late block in place of five. I took it out.
 
 **Tests.** `TestSchedulesThatPassOnlyByTimingAreAllInTime` and `TestSchedulesThatAreStillOpen`.
+Once 2034 and 17790fb were fixed, the other nine of the first test passed by timing. It now has 92000053f too, which is still late, so that it shows the bug.

@@ -155,3 +155,36 @@ func TestAPartitionThatBeginsAfterMostHaveAnsweredAStartKeepsTheNodeUnready(t *t
 		t.Error("it is ready without the block")
 	}
 }
+
+func TestAPeerThatTakesASilentJurorsSeatMustAnswerTheLastCall(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 27, 1)
+	n := w.nodes[26]
+	w.run(5 * time.Second)
+	w.walled = func(a, b int) bool { return max(a, b) == n.index && min(a, b) < 15 }
+	w.isolate()
+	n.restart(nil)
+	n.stays(false, 3500*time.Millisecond)
+	w.isolate(23, 24, 25, 26)
+	n.stays(false, 30*time.Second)
+	w.isolate()
+	w.ready(n)
+}
+
+func TestTwoStartsThatLoseTheirJuryDoNotEndOnEachOthersWord(t *testing.T) {
+	t.Parallel()
+	for _, parted := range []time.Duration{8 * time.Second, time.Minute} {
+		w := newWorld(t, 12, 1)
+		w.run(5 * time.Second)
+		w.walled = func(a, b int) bool { return max(a, b) >= 10 && min(a, b) < 7 }
+		w.isolate()
+		for _, n := range w.nodes[10:] {
+			n.restart(nil)
+		}
+		w.run(3500 * time.Millisecond)
+		w.isolate(10, 11)
+		w.nodes[11].stays(false, parted)
+		w.isolate()
+		w.ready(w.nodes...)
+	}
+}

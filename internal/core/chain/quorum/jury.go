@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/env"
 )
 
 // A start that has no majority of its own rests on ready peers, which may be cut off with it. So it has a panel
@@ -65,6 +66,9 @@ func (mem *Memory) LastCallFor(r *heads.Row) time.Duration {
 	return min(mem.node.Now()-mem.lastCall+local.ReviewEvery, local.FreshFor)
 }
 
+// LastCallBefore reports whether the start made its last call before a time.
+func (mem *Memory) LastCallBefore(at env.Time) bool { return mem.lastCall != 0 && mem.lastCall < at }
+
 // AwaitsLastCall makes the last call, and reports whether a start has yet to wait for it: for most of the jury, or for one sentry.
 func (mem *Memory) AwaitsLastCall() bool {
 	now := mem.node.Now()
@@ -74,7 +78,7 @@ func (mem *Memory) AwaitsLastCall() bool {
 	for _, r := range mem.heads.Rows() {
 		switch {
 		case !mem.Juror(r) || !r.Vouches() || r.Outnumbered:
-		case r.AsOf >= mem.lastCall && !r.Unsure, r.AsOf >= mem.lastCall+local.FreshFor+local.TickEvery:
+		case r.MadeSure && r.AsOf >= mem.lastCall && (!r.Unsure || r.AsOf >= mem.lastCall+local.FreshFor+local.TickEvery):
 			sure++
 		default:
 			pending = append(pending, r)

@@ -206,11 +206,11 @@ func (tr *Tracker) reviewStart() {
 		tr.start.doubts = true
 		return
 	}
-	if tr.cutOff() {
+	if tr.cutOff() || tr.deserted() && tr.memory.LastCallBefore(now-cutOffAfter) {
 		tr.BeginStart(CutOff) // the answers are too old to be ready on
 		return
 	}
-	if tr.awaitsLastCall() || !tr.storeAllowsEnd() {
+	if tr.restsOnOthers() && tr.memory.AwaitsLastCall() || tr.deserted() || !tr.storeAllowsEnd() {
 		return
 	}
 	if s.caughtUp == env.Never && s.waitOver(now) {
@@ -225,13 +225,14 @@ func (tr *Tracker) reviewStart() {
 	tr.endStart()
 }
 
-// awaitsLastCall reports whether a start that has no majority of its own has yet to hear that its peers are still in touch.
-// If all have fallen silent, it waits for one to answer, or to find itself cut off.
-func (tr *Tracker) awaitsLastCall() bool {
-	if tr.start.resumes || !tr.memory.AwaitsJury() && !tr.node.Table.BehindSentries() {
-		return false
-	}
-	return tr.memory.AwaitsLastCall() || tr.hasSeveralPeers() && tr.heads.Count((*heads.Row).HasSay) == 0
+// restsOnOthers reports whether the start has no majority of its own, and so must hear that its ready peers are still in touch.
+func (tr *Tracker) restsOnOthers() bool {
+	return !tr.start.resumes && (tr.memory.AwaitsJury() || tr.node.Table.BehindSentries())
+}
+
+// deserted reports whether such a start has no ready peer left to ask. It waits for one as long as a running node would.
+func (tr *Tracker) deserted() bool {
+	return tr.restsOnOthers() && tr.hasSeveralPeers() && tr.heads.Count((*heads.Row).Vouches) == 0
 }
 
 func complete(r *heads.Row) bool { return r.Complete }

@@ -33,6 +33,9 @@ An independent tester (a model) found them on real processes. Each test failed b
 | A peer that took a silent juror's seat counted as sure, by an answer to a Digest that had no last call. | Only an answer that it gave as a juror counts. | `TestAPeerThatTakesASilentJurorsSeatMustAnswerTheLastCall` |
 | With the whole jury gone, the answers of another starting node let the start end. | It waits for a ready peer, and begins again 10 s after the call. | `TestTwoStartsThatLoseTheirJuryDoNotEndOnEachOthersWord` |
 
+After those two fixes the tester's script still failed once in 23 runs, and that run was not traced. Reading found a third way, whose timing fits: a new juror that had already called itself outnumbered was neither waited for nor heard.
+It is now asked as a juror too. The first test's second case failed before that.
+
 ## Cost
 
 Such a start takes two exchanges and a round of pings more. On real processes on a busy loopback, the median of ten restarts of a validator rose from 0.56 to 0.88 s.

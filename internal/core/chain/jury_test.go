@@ -158,17 +158,22 @@ func TestAPartitionThatBeginsAfterMostHaveAnsweredAStartKeepsTheNodeUnready(t *t
 
 func TestAPeerThatTakesASilentJurorsSeatMustAnswerTheLastCall(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 27, 1)
-	n := w.nodes[26]
-	w.run(5 * time.Second)
-	w.walled = func(a, b int) bool { return max(a, b) == n.index && min(a, b) < 15 }
-	w.isolate()
-	n.restart(nil)
-	n.stays(false, 3500*time.Millisecond)
-	w.isolate(23, 24, 25, 26)
-	n.stays(false, 30*time.Second)
-	w.isolate()
-	w.ready(n)
+	for _, knowAtOnce := range []bool{false, true} {
+		w := newWorld(t, 27, 1)
+		n := w.nodes[26]
+		w.run(5 * time.Second)
+		w.walled = func(a, b int) bool { return max(a, b) == n.index && min(a, b) < 15 }
+		w.isolate()
+		n.restart(nil)
+		n.stays(false, 3500*time.Millisecond)
+		w.isolate(23, 24, 25, 26)
+		for _, near := range w.nodes[23:26] {
+			near.alter = alterHeads(func(m *wire.Heads) { m.Outnumbered = m.Outnumbered || knowAtOnce })
+		}
+		n.stays(false, 30*time.Second)
+		w.isolate()
+		w.ready(n)
+	}
 }
 
 func TestTwoStartsThatLoseTheirJuryDoNotEndOnEachOthersWord(t *testing.T) {

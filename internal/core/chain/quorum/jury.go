@@ -77,7 +77,7 @@ func (mem *Memory) AwaitsLastCall() bool {
 	sure := 0
 	for _, r := range mem.heads.Rows() {
 		switch {
-		case !mem.Juror(r) || !r.Vouches() || r.Outnumbered:
+		case !mem.Juror(r) || !r.Vouches() || r.MadeSure && r.Outnumbered:
 		case r.MadeSure && r.AsOf >= mem.lastCall && (!r.Unsure || r.AsOf >= mem.lastCall+local.FreshFor+local.TickEvery):
 			sure++
 		default:

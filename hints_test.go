@@ -58,6 +58,9 @@ func TestHintsPassAGuardAndOutliveNoAbandonedDraft(t *testing.T) {
 	// A block can outrun the outline that names its hints, so the blocks go on until one has not.
 	var blocks uint64
 	nodetest.Until(t, "bytes have come from hints", func() bool {
+		if blocks == 10 {
+			t.Fatalf("none of %d blocks has used its hint", blocks)
+		}
 		blocks, body = blocks+1, nodetest.Random(len(body))
 		w := begun(t, producer, guarded, body[:400_000])
 		awaitCount(t, reader, "hints_received", blocks)

@@ -75,6 +75,9 @@ func TestEveryNodeGetsBlocksWithKnownTransactionsWhateverItsPool(t *testing.T) {
 	zero, published := maps.Clone(counters), 0
 	defer func() { t.Logf("after %d blocks these are zero: %v", published, slices.Collect(maps.Keys(zero))) }()
 	nodetest.Until(t, "each pool has been used", func() bool {
+		if published == 10*len(drafts) {
+			t.Fatal("a pool is hardly ever used")
+		}
 		d := drafts[published%len(drafts)]
 		d.Body = append(nodetest.Random(400), d.Body[400:]...) // no pool has the first transaction
 		_, err := net.Members[0].PublishDraft(nodetest.Context(t), d)

@@ -228,22 +228,43 @@ func TestStreamsAreFavouredJustWhileANodeSyncs(t *testing.T) {
 	}
 }
 
+// On a busy machine any validator misses a commit now and then, so the run of 20 need not be the first.
 func TestAValidatorWithAWrongClockSignsTheCommits(t *testing.T) {
+	newChain(t, 4, 0).signWithAWrongClock(20)
+}
+
+// These nodes wait long for every precommit, so a busy machine explains no absence.
+func TestAValidatorWithAWrongClockMissesNoCommitThatWaitsForIt(t *testing.T) {
 	c := newChain(t, 4, 0)
-	skewed := c.nodes[3].Validator
+	for _, n := range c.nodes {
+		s := n.Comet.Consensus
+		s.TimeoutPropose, s.TimeoutCommit, s.SkipTimeoutCommit = 20*time.Second, 8*time.Second, true
+	}
+	first := c.signWithAWrongClock(len(c.nodes)) + 1 // each proposer has asked for its votes by then
+	for height := first; height < first+20; height++ {
+		commit, err := c.nodes[0].Await(c.ctx, height, nil)
+		if must(t, err); commit.LastAbsent > 0 {
+			t.Fatalf("the commit in block %d lacks a validator", commit.Height)
+		}
+	}
+}
+
+// signWithAWrongClock starts a chain whose last validator has one. It returns the height at which that has signed so many commits in a row.
+func (c *chain) signWithAWrongClock(commits int) int64 {
+	t, skewed := c.t, c.nodes[3].Validator
 	must(t, os.WriteFile(filepath.Join(filepath.Dir(c.nodes[3].NetworkFile), skewedFile), skewed.PubKey.Bytes(), 0o600))
 	c.start(0, 1, 2, 3)
 	for i := range c.nodes {
 		_, err := c.nodes[i].Await(c.ctx, 3, nil)
 		must(t, err)
 	}
-	// On a busy machine any validator misses a commit now and then, so the run of 20 need not be the first.
-	lacks := func(commit testnet.Commit) bool {
-		return !slices.ContainsFunc(commit.LastSigners, func(a types.Address) bool { return slices.Equal(a, skewed.Address) })
-	}
-	for signed := 0; signed < 20; {
-		if signed++; lacks(c.await(0, 1, nil)) {
+	height := c.nodes[0].Last().Height
+	for signed := 0; signed < commits; height++ {
+		commit, err := c.nodes[0].Await(c.ctx, height+1, nil)
+		must(t, err)
+		if signed++; !slices.ContainsFunc(commit.LastSigners, func(a types.Address) bool { return slices.Equal(a, skewed.Address) }) {
 			signed = 0
 		}
 	}
+	return height
 }

@@ -53,9 +53,10 @@ type Commit struct {
 	Time                        time.Time
 	Proposer                    types.Address
 	Bytes, Transactions, Faults int
-	// LastRound and LastSigners are of the commit of the block before.
+	// LastRound, LastSigners and LastAbsent are of the commit of the block before.
 	LastRound   int32
 	LastSigners []types.Address
+	LastAbsent  int // how many validators have no precommit in it, not even for nil
 	Stats       cometbft.Stats
 }
 
@@ -141,6 +142,9 @@ func (s Settings) report(ctx context.Context, n *node.Node, stats func() cometbf
 			for _, signature := range e.Block.LastCommit.Signatures {
 				if signature.BlockIDFlag == types.BlockIDFlagCommit {
 					c.LastSigners = append(c.LastSigners, signature.ValidatorAddress)
+				}
+				if signature.BlockIDFlag == types.BlockIDFlagAbsent {
+					c.LastAbsent++
 				}
 			}
 			err = out.Encode(c)

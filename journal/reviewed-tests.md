@@ -175,3 +175,39 @@ A third model read these, and wrote none of them. It compared that commit with t
 | A network of one is not forced, a restored first node has a second case, and the tests' links refuse a message that is too large. | Stricter. |
 | `TestStreamsAreFavouredJustWhileANodeSyncs` runs its second node in the same process. | The same assertions. |
 | Shared helpers, new arguments and new fields of `Backing` | The scenes and limits are the same. |
+
+## Since `079d1b1d`
+
+A fourth model read these, and `e3899f75` and `27ef68f6`, and wrote none of them.
+
+### Loosened, and tightened
+
+| change | verdict |
+| --- | --- |
+| `TestEveryNodeGetsBlocksWithKnownTransactionsWhateverItsPool` and `TestHintsPassAGuardAndOutliveNoAbandonedDraft` publish until a head start is used. | The old ones were wrong, since a head start is a race. But two minutes allow hundreds of blocks, so one that hardly ever works would pass. They now stop at ten times the old number: 70 and 10. Every block is checked as before. |
+| `TestAValidatorWithAWrongClockSignsTheCommits` waits for any 20 signed commits in a row. | Needed with a `timeout_commit` of 150 ms, but it passes a validator that often drops out. `TestAValidatorWithAWrongClockMissesNoCommitThatWaitsForIt` now waits for every precommit, and allows no absence. *Run:* it fails if the votes of one height in 15 are not passed on. |
+| `TestATrueAgeIsKeptThoughOnlyOnePeerHasTheBlock` added the downtime to the age. | It is back as it was, since that fix was undone. |
+
+### They follow a new rule
+
+| change | verdict |
+| --- | --- |
+| In `TestANodeThatLagsOffersItsMempoolToAFurtherPeerOnlyOnceItIsLevel`, level peers tell height 0, not 1. | Right: a lead of one block was the bug. That a node which stays a block behind still offers its mempool is now tested on the backlog alone. |
+| Three tests of late witnesses have a seventh node, which is down. | Right: without it the hearing is called off, and they would pass whatever it did. The marked test of that scene shows that a block can still get in. |
+| The mark of a transaction from a peer's RPC moved to a node that discards results. | Honest: the old scene must now pass. |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `TestSchedulesInWhichANodeWasOnceUnreadyTooSoon` replaces the test of 17790fb. 2034 and 77102800 left the open schedules. | Stricter: no rule is excused. The checker did not change. |
+| Liars that invent receipts repeat the earlier ones. | A stronger liar, with the same assertions. |
+| The rig of the bandwidth tests can reorder, and three more seeds are in tests that are expected to fail. | As strict: no older test reorders, and none of those seeds had to pass. |
+| Marks of fixed bugs are gone, and the test of two labels resumes on three nodes. | Stricter. |
+
+### Bugs that had not gone whole
+
+| change | verdict |
+| --- | --- |
+| `TestAConfirmedSiblingThatExpiredOnOtherNodesIsAGap` attests the sibling itself. | Right: another test demands the opposite of the old input. The chain's tests have the whole path, and two marks for what is left. |
+| A key that is listed during a stop, a stream's lost end, and a producer behind NAT beside full disks left the known issues. | *Run:* each still fails in one case: a node that is cut off for over 10 s, an empty stream whose connection times out, and a body of zeros. Those have rows and marked tests again. |

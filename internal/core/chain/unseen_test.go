@@ -138,3 +138,19 @@ func alterHeads(change func(*wire.Heads)) func(wire.Message) wire.Message {
 		return m
 	}
 }
+
+func TestOneHolderOfTwoPeersMakesNoNodeUnreadyWhenTheOthersAnswerIsLate(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it is unready for one peer's block")
+	w := newWorld(t, 3, 1)
+	n, late := w.nodes[1], w.nodes[0]
+	n.Validate, late.Validate = always(judge.NotYet), always(judge.NotYet)
+	w.nodes[2].branch(nil, 1)
+	n.stays(true, 15*time.Second)
+	w.isolate(late.index)
+	w.run(2 * time.Second)
+	w.isolate()
+	if w.run(5 * time.Second); !n.Ready() {
+		t.Error("it is unready for one peer's block")
+	}
+}

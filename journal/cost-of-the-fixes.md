@@ -1,18 +1,30 @@
 # What the fixes since the sixth release cost
 
-Real processes on an otherwise idle virtual machine with 32 AMD EPYC cores, `f7e2ce67` and `2cb03755` in turn, three times each:
+Real processes on an otherwise idle virtual machine with 32 AMD EPYC cores, `f7e2ce67` and `1c845ba0` in turn, three times each:
 
     larklab run scenarios/larkspur.toml --nodes 200 --seed 9201 --set warmup=6s --set duration=21s --set drain=4s
 
-| | `f7e2ce67` | `2cb03755` |
+| | `f7e2ce67` | `1c845ba0` |
 | --- | --- | --- |
-| Median, s | 0.480, 0.426, 0.421 | 0.410, 0.442, 0.445 |
-| p95, s | 0.748, 0.481, 0.471 | 0.473, 0.504, 0.534 |
-| Upload, block sizes | 1.31, 1.28, 1.31 | 1.43, 1.38, 1.43 |
-| Votes' p95, s | 0.632, 0.436, 0.428 | 0.428, 0.444, 0.448 |
-| CPU, ms a node and block | 99.9, 86.3, 86.4 | 86.5, 89.5, 89.1 |
-| Resident MB at p95 | 69, 68, 67 | 69, 70, 69 |
+| Median, s | 0.455, 0.416, 0.425 | 0.424, 0.440, 0.465 |
+| p95, s | 0.541, 0.495, 0.470 | 0.484, 0.506, 0.536 |
+| Upload, block sizes | 1.31, 1.31, 1.30 | 1.37, 1.33, 1.34 |
+| Votes' p95, s | 0.504, 0.452, 0.404 | 0.448, 0.464, 0.452 |
+| CPU, ms a node and block | 94.9, 86.9, 82.3 | 87.9, 87.3, 89.6 |
+| Resident MB at p95 | 69, 68, 67 | 70, 69, 70 |
 
-All six runs kept all five promises. The host took processors from the very first, which waited 56 s for them where the others waited 1 to 7.
+All six runs kept all five promises. By the medians, upload and the p95 are 2% higher, and CPU 1%. Only upload is higher in every run than in any of the release's.
 
-Upload was 9% higher, for [a mistake that is fixed](bugs/held-back-pushes-are-topped-up.md). By the medians, the p95 is 5% higher and CPU 3%, which is within the spread of these runs.
+## Earlier builds
+
+Each was run in turn with `f7e2ce67`, in the same way.
+
+| | `f7e2ce67` | `2cb03755` | `f7e2ce67` | `079d1b1d` |
+| --- | --- | --- | --- | --- |
+| Median, s | 0.480, 0.426, 0.421 | 0.410, 0.442, 0.445 | 0.427, 0.387, 0.410 | 0.399, 0.420, 0.427 |
+| p95, s | 0.748, 0.481, 0.471 | 0.473, 0.504, 0.534 | 0.509, 0.443, 0.493 | 0.484, 0.509, 0.516 |
+| Upload, block sizes | 1.31, 1.28, 1.31 | 1.43, 1.38, 1.43 | 1.30, 1.31, 1.29 | 1.34, 1.33, 1.34 |
+| Votes' p95, s | 0.632, 0.436, 0.428 | 0.428, 0.444, 0.448 | 0.512, 0.440, 0.460 | 0.552, 0.432, 0.412 |
+| CPU, ms a node and block | 99.9, 86.3, 86.4 | 86.5, 89.5, 89.1 | 92.4, 76.1, 80.6 | 82.0, 83.5, 83.3 |
+
+The host took processors from the very first run, which waited 56 s for them. The 9% more upload of `2cb03755` came from [a mistake that is fixed](bugs/held-back-pushes-are-topped-up.md).

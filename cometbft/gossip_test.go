@@ -215,3 +215,41 @@ func TestAServerOfStateSyncCountsAsAWayToTheChain(t *testing.T) {
 		t.Error("it counts as a private peer")
 	}
 }
+
+// The peer has been silent since before the transaction came, as in a cut.
+func TestANodeThatWasLevelOffersWhatItTookInACutBeforeItHasCaughtUp(t *testing.T) {
+	knownbug.Expect(t, "was withheld")
+	e, node, _ := oneOfFour(t)
+	lost := e.gossiper(e.startPlain(1))
+	lost.tell(node, 0)
+	nodetest.Until(t, "the peer is heard", func() bool { return node.Carriers() == 1 })
+	time.Sleep(2 * cometbft.StatusPause)
+	must(t, node.Comet().Mempool().CheckTx([]byte("accepted"), nil, mempool.TxInfo{}))
+	must(t, lost.channels.Stop())
+	nodetest.Until(t, "the peer is gone", func() bool { return node.Carriers() == 0 })
+	e.gossiper(e.startPlain(2)).expectFromFarAhead(node, "accepted")
+}
+
+func TestANodeThatLagsOffersWhatOnlyAPeerThatLagsHasHad(t *testing.T) {
+	knownbug.Expect(t, "was withheld")
+	e, node, _ := oneOfFour(t)
+	for _, n := range e.nodes[1:] {
+		node.SawVote(larkcast.Key(n.Validator.PubKey.Bytes()), 100)
+	}
+	lagging := e.gossiper(e.startPlain(1))
+	lagging.tell(node, 1)
+	must(t, node.Comet().Mempool().CheckTx([]byte("accepted"), nil, mempool.TxInfo{}))
+	lagging.expect("accepted")
+	e.gossiper(e.startPlain(2)).expectFromFarAhead(node, "accepted")
+}
+
+// expectFromFarAhead tells a height far above the node's, and wants a transaction, as a post or not, before a later one.
+func (g *gossiper) expectFromFarAhead(node *cometbft.Node, tx string) {
+	g.t.Helper()
+	g.tell(node, 100)
+	must(g.t, node.Comet().Mempool().CheckTx([]byte("late"), nil, mempool.TxInfo{}))
+	nodetest.Until(g.t, "the peer gets a transaction", func() bool { return len(g.got) > 0 })
+	if got := strings.TrimPrefix(<-g.got, cometbft.PostField); got != tx {
+		g.t.Fatalf("%q was withheld, and %q passed it", tx, got)
+	}
+}

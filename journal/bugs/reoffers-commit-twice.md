@@ -5,7 +5,7 @@
 | case | cause | fix |
 | --- | --- | --- |
 | A sentry that lagged withheld what it had taken during a cut. | Its private peer counted as a way to the chain. | It no longer counts. |
-| A node that lagged was paused for 9 s, and repeated two. | Streams end after about 7 s of silence. With no peer left, all was offered again. | The node remembers the mempool that its last peers had. |
+| A node that lagged was paused for 9 s, and repeated two. | Its streams had ended in the pause. With no peer left, all was offered again. | The node remembers the mempool that its last peers had. |
 | Two nodes that lagged met, and the second passed the first's mempool on. | Neither was ahead. | The backlog also waits while the votes show a lag. |
 | A node was paused for 35 s, 1 s after it took two. Both came again. | No peer was heard after they were sent, so they looked like those that a cut has swallowed. | If the node kept up before the silence, all that it had when its last peer left waits until it is level. If it lagged, it may never be level, so it sends the last ones at once, marked as posts. Peers drop those if they are committed. |
 | A swap while a block was executed repeated its failed transactions in the next. | A lead of one block counted as level. | Level means that the node has applied all that the peer has stored. One that stays a block behind sends the backlog as posts. |
@@ -16,7 +16,7 @@ A successful transaction comes again only if the others' caches have overflowed,
 ## Test
 
 `TestWhatANodeThatLagsOffersToItsNextPeer` has the first five, and `TestAPeerBringsNoTransactionFromItsRPCBackAfterARestart` the last. Each failed before.
-`TestANodeThatLaggedBeforeACutOffersItsLastTransactionsAsPosts` and `TestABacklogGoesAsPostsWhileTheNodeStaysABlockBehindAndPlainOnceItIsLevel` show that such nodes withhold nothing.
+`TestANodeThatLaggedBeforeACutOffersItsLastTransactionsAsPosts` and `TestABacklogGoesAsPostsWhileTheNodeStaysABlockBehindAndPlainOnceItIsLevel` show what such nodes send without waiting.
 `TestANodeThatLagsOffersItsMempoolToAFurtherPeerOnlyOnceItIsLevel` took a lead of one block for level, which was the bug. Its level peers now tell the node's own height.
 
 On real processes, a full node took a sound and a failing transaction, and 0.3 s later was paused or cut off for 35 s. In a cut it took four more. The caches held 50, and overflowed. Each case ran once.
@@ -38,4 +38,5 @@ On real processes, a full node took a sound and a failing transaction, and 0.3 s
 ## Cost
 
 The mempool is listed every 2 s, and two lists keep their transactions in memory.
-What a node takes in a cut's first 7 s waits until it has caught up. A start reads up to 64 MiB of blocks, and a restart no longer lets the bytes of a successful transaction in again.
+What a node that was level takes until its last peer leaves [waits until it has caught up](level-node-withholds-after-a-cut.md). That is a cut's first 26 to 34 s, and a slow node needs minutes. [Two nodes that lag](lagging-peer-counts-as-a-carrier.md) can withhold for good. Both bugs are open.
+A start reads up to 64 MiB of blocks, and a restart no longer lets the bytes of a successful transaction in again.

@@ -1,4 +1,4 @@
-# A replica beyond a relay counted twice when it got a new key
+# A replica beyond a relay counts twice when it gets a new key (open)
 
 **Found by** the tester of [stand-ins](full-contacts-strand-a-nat-producer.md), a model, on real processes. `f7e2ce67` has it too.
 
@@ -6,12 +6,9 @@ A producer behind a sentry, or behind NAT with too few contacts, had a publish p
 
 A relayed receipt has no address, and the producer added up every key that had ever been relayed.
 
-**Fix.** When a new key answers, the receipts from before the latest request are dropped, unless both came directly. Their senders are asked again anyway, and an old key no longer answers.
+**An attempt that failed.** When a new key answered, [the receipts from before the latest request were dropped](../alternatives/renew-relayed-receipts.patch), unless both came directly. Both modes of the tester's script then stayed pending, as they should.
+But [sound publishes took many times as long](relayed-receipts-never-add-up.md), so it is undone. It also missed an old receipt that a relay holds up until the new key has answered.
 
-**Test.** `TestAReplicaBeyondASentryThatGetsANewKeyCountsOnce`. Both modes of the tester's script gave 200 without the fix, and stay pending with it.
-The tests' lying relay made up one key for each request, which now gets it nowhere. It repeats its earlier keys too, so that those tests still reach the rules that they are about.
+**Left to try.** A relay could ask again those that have answered it, and a receipt could repeat its salt. Both need new relays.
 
-**Cost.** A receipt that is lost in the same turn in which a new replica answers delays the confirmation by a request, which is up to 1.6 s. A replica that dies before another answers through a relay no longer counts.
-
-**Open** if a relay holds the old key's receipt up until the new key has answered. `TestAReceiptThatASentryHoldsUpDoesNotCountAMachineTwice` is expected to fail.
-The rounds of the stand-ins would end that. They were not built here: they would add a round to many publishes behind sentries, and leave a block of zeros pending. A receipt that repeats its salt would lift the second limit, and is left to try.
+**Tests.** `TestAReplicaBeyondASentryThatGetsANewKeyCountsOnce` and `TestAReceiptThatASentryHoldsUpDoesNotCountAMachineTwice` are expected to fail.

@@ -1,4 +1,4 @@
-# Schedule 3094f passes only by timing (open)
+# Schedule 3094f passes or fails by timing (open)
 
 **Found by** random schedules. A developer (a model) traced it at `d1ae827d`, by the logs and the record.
 
@@ -14,4 +14,4 @@ Eight are ready with block 18, at 55.9 s, and two with block 19. So one block of
 
 ## Fix and test
 
-No further fix was tried. The cause is among the known issues, and `SchedulesThatAreStillOpen` shows it with 72000301f.
+No further fix was tried. Later changes to the links moved it again, and a node is ready 0.7 s late. It had to pass at `f7e2ce67`, and `SchedulesThatAreStillOpen` now expects it to fail.

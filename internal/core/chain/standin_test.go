@@ -86,6 +86,7 @@ func oneReplicaShort(t *testing.T, alter func(wire.Message) wire.Message) (*worl
 
 func TestAReplicaBeyondASentryThatGetsANewKeyCountsOnce(t *testing.T) {
 	t.Parallel()
+	knownbug.Expect(t, "the block is confirmed: true")
 	for after := time.Second; after < 5*time.Second; after += 300 * time.Millisecond {
 		w, p := oneReplicaShort(t, nil)
 		w.run(after)
@@ -122,5 +123,21 @@ func TestStandInsConfirmABlockWhoseBytesAreAllAlike(t *testing.T) {
 	knownbug.Expect(t, "not within 10s: the block is confirmed")
 	w := besideFullDisks(t)
 	p := w.nodes[0].answer(make([]byte, 100), 0)
+	w.wantCopiesWhenConfirmed(p, p.Header)
+}
+
+// A relay asks other contacts for each request, so each replica may answer only one.
+func TestRelayedReceiptsAddUpAcrossRequests(t *testing.T) {
+	t.Parallel()
+	w, p := oneReplicaShort(t, nil)
+	w.run(4 * time.Second)
+	w.nodes[2].alter = func(m wire.Message) wire.Message {
+		if m.Type() == wire.TypeReceipt {
+			return nil
+		}
+		return m
+	}
+	w.run(4 * time.Second)
+	w.nodes[3].restart(nil)
 	w.wantCopiesWhenConfirmed(p, p.Header)
 }

@@ -24,27 +24,13 @@ func behindOneContact(t *testing.T, bootstrap int) (w *world, producer, contact 
 	return w, producer, contact
 }
 
-// invent returns a receipt under the last of so many made-up keys. It repeats those of the earlier ones to the producer,
-// as true replicas would, or they would look like one machine that keeps changing its key.
-func (n *node) invent(own *wire.Receipt, keys byte) *wire.Receipt {
-	under := func(key byte) *wire.Receipt {
-		return &wire.Receipt{Block: own.Block, Replica: ident.Key{key}, Sample: own.Sample, Base: own.Base}
-	}
-	n.world.clock.After(oneWay, func() {
-		for key := byte(1); key < keys; key++ {
-			n.world.nodes[0].receive(n, under(key))
-		}
-	})
-	return under(keys)
-}
-
 // inventReceipts has a node give each receipt under a new key, and serve no block.
 func (n *node) inventReceipts() {
 	invented := byte(0)
 	n.alter = func(m wire.Message) wire.Message {
 		if receipt, ok := m.(*wire.Receipt); ok {
 			invented++
-			return n.invent(receipt, invented)
+			return &wire.Receipt{Block: receipt.Block, Replica: ident.Key{invented}, Sample: receipt.Sample, Base: receipt.Base}
 		}
 		return mute(m)
 	}
@@ -109,7 +95,7 @@ func TestANamedRelayDoesNotVouchForAnotherRelaysReceipts(t *testing.T) {
 	liar.alter = func(m wire.Message) wire.Message {
 		if receipt, ok := m.(*wire.Receipt); ok {
 			if sent++; sent%3 > 0 {
-				return liar.invent(receipt, sent)
+				return &wire.Receipt{Block: receipt.Block, Replica: ident.Key{sent}, Sample: receipt.Sample, Base: receipt.Base}
 			}
 		}
 		return m

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -21,8 +20,6 @@ type tally struct {
 	relayed map[ident.Key][]ident.Key // the replicas that each relay has named
 	// base is the number from which all of them hold the block's predecessors.
 	base uint64
-	// heard has every key that it has taken a receipt of, and renewed those with one since the latest request.
-	heard, renewed []ident.Key
 }
 
 // holder is a peer that has sent its own receipt.
@@ -33,10 +30,6 @@ type holder struct {
 
 func (t *tally) add(from *peer.Peer, m *wire.Receipt) {
 	t.base = max(t.base, m.Base)
-	if m.Replica != from.Key && len(t.relayed[from.Key]) == network.MaxConfirmations && !slices.Contains(t.relayed[from.Key], m.Replica) {
-		return
-	}
-	t.renew(m.Replica, m.Replica != from.Key)
 	if m.Replica == from.Key {
 		// Another key at this address may have been the same machine. If it has only moved, it is asked again.
 		if i := slices.IndexFunc(t.direct, func(r holder) bool { return r.addr == from.Addr && r.key != from.Key }); i >= 0 {
@@ -49,24 +42,8 @@ func (t *tally) add(from *peer.Peer, m *wire.Receipt) {
 	if t.relayed == nil {
 		t.relayed = map[ident.Key][]ident.Key{}
 	}
-	if named := t.relayed[from.Key]; !slices.Contains(named, m.Replica) {
+	if named := t.relayed[from.Key]; len(named) < network.MaxConfirmations && !slices.Contains(named, m.Replica) {
 		t.relayed[from.Key] = append(named, m.Replica)
-	}
-}
-
-// renew notes a key's receipt. A new key may be that of a machine which has answered under another, and a relayed receipt has no address
-// to tell by. So those from before the latest request are dropped, unless both are direct. Their senders are asked again.
-func (t *tally) renew(key ident.Key, relayed bool) {
-	if !slices.Contains(t.heard, key) {
-		for _, old := range t.heard {
-			if !slices.Contains(t.renewed, old) && (relayed || !t.holds(old)) {
-				t.forget(old)
-			}
-		}
-		t.heard = env.AppendLatest(t.heard, maxSearched, key)
-	}
-	if !slices.Contains(t.renewed, key) {
-		t.renewed = append(t.renewed, key)
 	}
 }
 

@@ -40,7 +40,8 @@ func (u unlisted) find(name wire.Producer) *stranger {
 func (tb *Table) noteUnlisted(r *Row, h wire.Head) {
 	tb.endings.SeekExcluded(r, h)
 	s, own := tb.unlisted.find(h.Producer), tb.logs.Find(h.Producer)
-	nothingNew := tb.logs.Keeps(own) && h.Top <= own.Top && h.Through <= own.Through && h.Counted <= own.Held() && !tb.logs.ShowsSibling(own, &h)
+	nothingNew := tb.logs.Keeps(own) && h.Top <= own.Top && h.Through <= own.Through && h.Counted <= own.Held() &&
+		!own.LacksLongHeld(&h) && !tb.logs.ShowsSibling(own, &h)
 	noRoom := s == nil && len(tb.unlisted) == maxUnlisted
 	hearsay := !r.Chosen && s == nil
 	if hearsay || h.Closed || nothingNew || h.Start > h.Top || noRoom {

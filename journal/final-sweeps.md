@@ -50,7 +50,17 @@ The reports of `larkspur` and `fast-chain-faults` at 100 nodes are the same, byt
 
 ## Fresh schedules
 
-[The results](../docs/performance.md#fault-schedules) are of `41826a30`. This section is about the 8,200 that we had planned: the first 5,000 small ones, 1,500 at full size,
+| flags | first seed | schedules | a late block or confirmation | unready with nothing lacking | too much upload | wrongly ready, or a needless conflict |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | 151000000 | 8,800 | 4 | 4 | 1 | 2 |
+| `-full-size` | 151100000 | 2,625 | 11 | 12 | 2 | 1 |
+| `-votes` | 151200000 | 1,750 | 4 | 0 | 0 | 1 |
+| `-addresses` | 151300000 | 350 | 0 | 0 | 0 | 1 |
+| `-hardship` | 151400000 | 350 | 0 | 0 | 0 | 0 |
+| `-streamed` | 151500000 | 350 | 1 | 0 | 3 | 0 |
+| `-mempool -full-size` | 151600000 | 175 | 1 | 1 | 0 | 0 |
+
+Those results are of `41826a30`: 49 of 14,400 failed. This section is about the 8,200 that we had planned: the first 5,000 small ones, 1,500 at full size,
 1,000 with votes, 100 with a mempool and 200 of each other kind. The chain's 5,000 passed at both commits. The same seeds had run at `ad5bfa0e`, and failed as often: 151100349f left the list, and 151101228f joined it.
 So that one seed guided a fix, and the others none.
 

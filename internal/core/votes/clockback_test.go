@@ -85,3 +85,20 @@ func TestAVoterIsHeardIfItAndItsSentryStartAfterAllClocksAreSetBack(t *testing.T
 		t.Errorf("long after that time it still votes in lap %d", lap)
 	}
 }
+
+func TestAVoterThatFirstHearsRestartedPeersIsHeardAfterAllClocksAreSetBack(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "were not delivered 1 times")
+	w := newWorld(t, 6, 0)
+	w.vote(w.nodes[:1], 60, time.Minute)
+	w.setClocksBack(50 * time.Second)
+	w.part(w.nodes[:5])
+	for _, n := range w.nodes[:5] {
+		n.start()
+	}
+	w.run(time.Second)
+	cast := w.vote(w.nodes[:1], 20, time.Second)
+	w.part(nil)
+	w.run(retention)
+	w.expect(w.nodes, cast, 1)
+}

@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"context"
 	"encoding/json"
 	"net/netip"
 	"os/exec"
@@ -27,16 +28,32 @@ func isolate(t *testing.T) {
 		t.Skip("needs root, for a network namespace:", err)
 	}
 	command(t, "ip link set lo up")
+	// What waits in a slow queue would keep the namespace for minutes, and fill the kernel's buffer for ICMP,
+	// which all namespaces share.
+	t.Cleanup(func() { command(t, "ip link set lo down") })
 }
 
 func command(t *testing.T, line string) []byte {
 	t.Helper()
 	words := strings.Fields(line)
-	out, err := exec.CommandContext(t.Context(), words[0], words[1:]...).CombinedOutput()
+	out, err := exec.CommandContext(context.WithoutCancel(t.Context()), words[0], words[1:]...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%s: %v: %s", line, err, out)
 	}
 	return out
+}
+
+// addAddress gives the loopback interface an address that is preferred for some lifetime, and returns once the host
+// receives on it. The kernel adds an IPv6 address's local route in the background, even with nodad.
+func addAddress(t *testing.T, prefix, preferred string) {
+	t.Helper()
+	command(t, "ip addr add "+prefix+" dev lo nodad preferred_lft "+preferred)
+	for end := time.Now().Add(time.Minute); len(command(t, "ip route show table all type local exact "+prefix)) == 0; {
+		if time.Now().After(end) {
+			t.Fatalf("%s got no local route", prefix)
+		}
+		time.Sleep(time.Millisecond)
+	}
 }
 
 func next(t *testing.T, s Socket) wire.Datagram {
@@ -98,8 +115,8 @@ func TestAnAddressIsAnsweredFromForAsLongAsTheHostHasIt(t *testing.T) {
 		t.Run(c[0], func(t *testing.T) {
 			isolate(t)
 			lasting, passing := netip.MustParseAddr(c[0]), netip.MustParseAddr(c[1])
-			command(t, "ip addr add "+c[0]+c[2]+" dev lo nodad")
-			command(t, "ip addr add "+c[1]+c[2]+" dev lo nodad preferred_lft 0")
+			addAddress(t, c[0]+c[2], "forever")
+			addAddress(t, c[1]+c[2], "0")
 			every, caller := listen(t, ":0", 0), listen(t, netip.AddrPortFrom(lasting, 0).String(), 0)
 			if from := answer(t, every, caller, passing, func() {}); from != passing {
 				t.Errorf("the answer came from %v", from)

@@ -96,6 +96,8 @@ func (c *connection) keepAlive() {
 			return
 		} else if used {
 			c.probe()
+		} else if slices.ContainsFunc(c.meter.owedNow(), c.meter.worthWaiting) {
+			c.ask() // the peer's last probe may have been lost
 		}
 	}
 }

@@ -235,11 +235,16 @@ func (c *connection) open(ctx context.Context) (*Stream, error) {
 	} else if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), c.explain(err))
 	}
+	return c.offer(ctx, stream)
+}
+
+// offer greets the peer on a new stream, and waits for its answer.
+func (c *connection) offer(ctx context.Context, stream *quic.Stream) (*Stream, error) {
 	s := c.wrap(stream)
 	stop := context.AfterFunc(ctx, func() { s.Abort(nil) })
-	if err = s.greet(); err == nil {
-		err = s.awaitGreeting()
-	}
+	// The answer decides, and shows any failure. A later stream opens this one too, so a service may have answered and closed it by now.
+	_ = s.greet()
+	err := s.awaitGreeting()
 	if !stop() {
 		return nil, context.Cause(ctx)
 	}

@@ -190,6 +190,13 @@ func (m *meter) owed() []quic.StreamID {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(m.written)), func(id quic.StreamID) bool { return m.written[id].size == 0 })
 }
 
+// owedNow is owed for a caller that does not hold mu.
+func (m *meter) owedNow() []quic.StreamID {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.owed()
+}
+
 // Flush gives the peers flushWait to read the streams whose writing has ended, since a connection's end takes their unread bytes with it.
 // It returns how many may still have some, with those whose connections ended within lingerFor.
 // Services that are apart are left to their own receipts.
@@ -213,9 +220,7 @@ func (h *Host) Flush() (unread int) {
 // flush waits for the streams that are owed now.
 func (c *connection) flush() {
 	m, began := c.meter, time.Now()
-	m.mu.Lock()
-	owed := m.owed()
-	m.mu.Unlock()
+	owed := m.owedNow()
 	var asked time.Time
 	for slices.ContainsFunc(owed, m.worthWaiting) && c.Context().Err() == nil && time.Since(began) < flushWait {
 		if time.Since(asked) >= probeAfter {

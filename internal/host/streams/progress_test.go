@@ -431,3 +431,21 @@ func TestAPeerWhoseFirstProbeWasLostIsNotTakenForAnEarlierRelease(t *testing.T) 
 		}
 	})
 }
+
+func TestAStreamThatWasReadDoesNotCountThoughItsReadersLastProbeWasLost(t *testing.T) {
+	pair(t, func(t *testing.T, a, b *node) {
+		near, far := a.connect(t, b, "sink")
+		_, err := near.Write(make([]byte, 1000))
+		must(t, errors.Join(err, near.Close()))
+		time.Sleep(time.Second)
+		a.deaf.Store(true)
+		_, err = io.ReadAll(far)
+		must(t, errors.Join(err, far.Close()))
+		time.Sleep(time.Second)
+		a.deaf.Store(false)
+		time.Sleep(2 * idleLimit)
+		if open, unread := a.connections(), a.Flush(); open > 0 || unread > 0 {
+			t.Errorf("%d connections are left, and Flush gave %d", open, unread)
+		}
+	})
+}

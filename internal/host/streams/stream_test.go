@@ -215,3 +215,32 @@ func TestARequestGetsThroughThoughTopicsUseUpTheOriginsHandshakes(t *testing.T) 
 		}
 	})
 }
+
+func TestADialHasItsAnswerThoughALaterOneHasOvertakenIt(t *testing.T) {
+	for want, end := range map[error]func(*Stream){nil: func(s *Stream) { s.Close() }, ErrPeerBusy: func(s *Stream) { s.Abort(ErrPeerBusy) }} {
+		pair(t, func(t *testing.T, a, b *node) {
+			first, _ := a.connect(t, b, "banner")
+			l, err := b.Listen("banner")
+			must(t, err)
+			overtaken, err := first.connection.OpenStreamSync(t.Context())
+			must(t, err)
+			_, err = a.Dial(t.Context(), b.mesh.Key, "banner")
+			must(t, err)
+			far, err := l.Accept()
+			must(t, err)
+			_, err = far.Write([]byte("hello"))
+			must(t, err)
+			end(far.(*Stream))
+			time.Sleep(time.Second)
+
+			var got []byte
+			near, err := first.connection.offer(t.Context(), overtaken)
+			if err == nil {
+				got, err = io.ReadAll(near)
+			}
+			if !errors.Is(err, want) || want == nil && string(got) != "hello" {
+				t.Errorf("read %q and %v, want %v", got, err, want)
+			}
+		})
+	}
+}

@@ -21,6 +21,7 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/cometbft"
 	"github.com/larkcast/larkcast/cometbft/internal/testnet"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -151,20 +152,38 @@ func TestValidatorsBroadcastThoughMostFullNodesStayAway(t *testing.T) {
 	awaitProposals(t, e.run(), 3)
 }
 
-func TestARelaunchNeedsAnEmptyStoreAndDropsItsPositions(t *testing.T) {
+// wiped returns a chain that has run and stopped, and whose node has lost CometBFT's blocks but kept Larkcast's folder.
+func wiped(t *testing.T) *embedded {
 	e := embed(t, 1, 2)
-	node, dir := e.run(), e.config.Larkcast.DataDir
+	node := e.run()
 	other := e.plain(1)
 	awaitProposals(t, node, 3)
 	nodetest.Until(t, "a position is saved", func() bool { return cometbft.CountPositions(t, node.Larkcast()) > 0 })
 	must(t, errors.Join(node.Close(), other.Close()))
-
 	e.config.Comet.DBPath = "relaunched"
+	return e
+}
+
+func TestARelaunchFromTheSameGenesisFileIsNoticed(t *testing.T) {
+	knownbug.Expect(t, "it has started on the old chain's proposals")
+	e := wiped(t)
+	must(t, os.WriteFile(e.config.Comet.PrivValidatorStateFile(), []byte(`{"height": "0"}`), 0o600))
+	node, err := cometbft.Start(e.ctx, e.config)
+	if err == nil {
+		defer node.Close()
+		t.Fatal("it has started on the old chain's proposals")
+	} else if !errors.Is(err, larkcast.ErrInvalid) {
+		t.Fatal(err)
+	}
+}
+
+func TestARelaunchNeedsAnEmptyStoreAndDropsItsPositions(t *testing.T) {
+	e := wiped(t)
 	e.editGenesis(func(g *types.GenesisDoc) { g.ChainID += "-2" })
 	if _, err := cometbft.Start(e.ctx, e.config); !errors.Is(err, larkcast.ErrInvalid) {
 		t.Fatalf("a start on the old chain's proposals gave %v", err)
 	}
-	must(t, os.RemoveAll(filepath.Join(dir, "store")))
+	must(t, os.RemoveAll(filepath.Join(e.config.Larkcast.DataDir, "store")))
 	if kept := cometbft.CountPositions(t, e.run().Larkcast()); kept > 0 {
 		t.Errorf("%d positions have outlived the store", kept)
 	}

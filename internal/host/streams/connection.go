@@ -92,11 +92,12 @@ func (c *connection) keepAlive() {
 		}
 		unused := time.Since(c.heard)
 		c.host.mu.Unlock()
-		if unused > lingerFor {
+		switch {
+		case unused > lingerFor:
 			return
-		} else if used {
+		case used:
 			c.probe()
-		} else if slices.ContainsFunc(c.meter.owedNow(), c.meter.worthWaiting) {
+		case slices.ContainsFunc(c.meter.owedNow(), c.meter.worthWaiting):
 			c.ask() // the peer's last probe may have been lost
 		}
 	}

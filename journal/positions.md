@@ -64,6 +64,7 @@ The node holds the same headers in both runs. A time in the position would not s
 The wait belongs to the lowest block held back. If each new block renewed it, the oldest would expire. We made that very mistake with the 10 s: on real processes a key that published
 every 3 s kept all 30 of its blocks from a reader for 90 s. Counted from the first such block, the longest wait was 10 s.
 Below a hole a fresh block shows nothing: a key that signed its lost blocks again, with their own bytes, caused a false conflict in a simulated schedule.
+Nor does one [inside a hole between the blocks that wait](bugs/restored-block-shows-a-fork.md).
 
 ## What got worse
 

@@ -135,6 +135,14 @@ func (w *world) deliverAfterRestart(ids ...int) {
 	}
 }
 
+// deliverAfterStartThatFollows has node 5 start a while after a vote is cast, and deliver it.
+func (w *world) deliverAfterStartThatFollows(by time.Duration) {
+	const id = 2999
+	w.suffer(fault(scenario.Kill, w.schedule.Vote(id).At+by-sec, sec, 5))
+	w.loseVotes(5, id, id+1)
+	w.deliver(5, 14*sec, &w.plan.Nodes[voter].Key, w.schedule.Payload(id))
+}
+
 // A world has 3,000 votes, each due at 7 nodes.
 func TestVotes(t *testing.T) {
 	key := func(w *world, node int) *plan.Node { return &w.plan.Nodes[node] }
@@ -167,6 +175,8 @@ func TestVotes(t *testing.T) {
 			w.deliver(5, 14*sec, &key(w, voter).Key, w.schedule.Payload(7))
 		}, breaks(check.VoteStale)},
 		{"from just before it", func(w *world) { w.deliverAfterRestart(2999) }, breaks(check.VoteStale)},
+		{"cast so shortly before it that its time is rounded up to the start", func(w *world) { w.deliverAfterStartThatFollows(7 * time.Microsecond) }, nil},
+		{"but no earlier", func(w *world) { w.deliverAfterStartThatFollows(7*time.Microsecond + 1) }, breaks(check.VoteStale)},
 		{"at a node whose clock was ahead", func(w *world) {
 			w.plan.Faults = []plan.Fault{{Kind: plan.ClockJump, At: 10 * sec, For: 3 * sec, Nodes: []int{5}, Offset: 3600 * sec}}
 			w.deliverAfterRestart(2999)

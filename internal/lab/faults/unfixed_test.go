@@ -45,11 +45,3 @@ func TestSchedulesThatPassOnlyByTimingAreAllInTime(t *testing.T) {
 		return counted(run(t, named(name)[0].draw()))
 	})
 }
-
-// Neither is traced. See journal/bugs/two-untraced-schedules.md.
-func TestNoScheduleGivesAFalseConflictOrAVoteFromBeforeAStart(t *testing.T) {
-	known := func(r check.Rule) bool { return r == check.FalseConflict || r == check.VoteStale }
-	someFail(t, []string{"181000294", "181200669v"}, known, func(t *testing.T, name string) []check.Violation {
-		return counted(run(t, named(name)[0].draw()))
-	})
-}

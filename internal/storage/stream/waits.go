@@ -140,11 +140,16 @@ func (f *Follower) beginWait(l *lane) {
 	}
 	history := f.store.History(l.Producer)
 	doubtful := history.Outline(first, last, nil)
-	for i, b := range doubtful {
-		if later(b) { // An age leaves out the time in transit, so later blocks get their time to come.
-			age, _ := f.store.Age(position.Lowest(history, doubtful[max(i-1, 0)], b, later).Header, now)
-			l.deadline = min(l.deadline, now-age+Patience)
+	var earlier *block.Header // the block above, if it is from before the reader passed
+	for i, b := range slices.Backward(doubtful) {
+		// A lost block that is signed again looks new, but is no younger than one that may descend from it.
+		if !later(b) || earlier != nil && (earlier.Seq > b.Seq+1 || earlier.Prev == b.Hash) {
+			earlier = b.Header
+			continue
 		}
+		earlier = nil
+		age, _ := f.store.Age(position.Lowest(history, doubtful[max(i-1, 0)], b, later).Header, now)
+		l.deadline = min(l.deadline, now-age+Patience) // An age leaves out the time in transit, so later blocks get their time to come.
 	}
 }
 

@@ -105,3 +105,21 @@ func TestAReaderGetsTheParentsOfASiblingThatLiesBelowItsNewNodesCheckpoint(t *te
 		}
 	}
 }
+
+func TestAStreamBeginsAtTheCheckpointThoughAForkHasEarlierBlocksFetched(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	n, headers := w.nodes[5], w.history(1, 20, 100)
+	key := headers[0].Producer
+	w.spread(w.confirm(w.nodes[0].submit(chain.Request{Producer: key, Seq: 10, Body: w.body(100), Replace: true})))
+	n.restartAt(memfs.New(), positionOf(headers[19]))
+	w.until(30*time.Second, "it has the blocks above the fork", func() bool { return n.holds(headers[9:]...) })
+	for _, when := range []string{"at first", "after a restart"} {
+		w.ready(n)
+		if origin, _ := w.origin(stream.FollowFromStart(n.Store)); origin.At(key) != positionOf(headers[19]) {
+			t.Errorf("%s a stream begins after block %d", when, origin.At(key).Seq)
+		}
+		n.checkpoint = nil
+		n.restart(nil)
+	}
+}

@@ -14,6 +14,8 @@ type Skip struct {
 	Deadline env.Time  `json:"deadline_ns"` // by the store's clock on disk, and by the caller's elsewhere
 	// Expired says that a peer has let them all expire, and not just skipped them too.
 	Expired bool `json:"expired,omitempty"`
+	// Checkpoint is the number after which the history was made to begin, or zero. First can fall below it, but streams begin no lower.
+	Checkpoint uint64 `json:"checkpoint,omitempty"`
 }
 
 // SetSkips durably replaces the skips of some producers.
@@ -43,12 +45,12 @@ func (s *Store) Skips(now env.Time) (skips []Skip) {
 	return skips
 }
 
-// beginsBeforeSkip is beginsAfter, but takes in the skipped blocks that have been fetched since, and those before them.
+// beginsBeforeSkip is beginsAfter, but takes in the skipped blocks that have been fetched since, and those before them, down to a checkpoint.
 func (h *history) beginsBeforeSkip() Position {
 	p := h.beginsAfter()
-	if p.Seq == 0 || p.Seq != h.skip.Last || h.skip.First > h.skip.Last || len(h.versions(p.Seq)) == 0 {
+	if p.Seq == 0 || p.Seq != h.skip.Last || h.skip.First > h.skip.Last || h.skip.Checkpoint >= p.Seq || len(h.versions(p.Seq)) == 0 {
 		return p
 	}
-	first := h.versions(h.ranges[h.rangeFrom(p.Seq)].First)[0].Header
+	first := h.versions(max(h.ranges[h.rangeFrom(p.Seq)].First, h.skip.Checkpoint+1))[0].Header
 	return Position{Producer: p.Producer, Seq: first.Seq - 1, Hash: first.Prev}
 }

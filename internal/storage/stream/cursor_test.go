@@ -102,3 +102,21 @@ func FuzzCursor(f *testing.F) {
 		}
 	})
 }
+
+func TestACheckpointLeavesOutAKeyOfWhichNoBlockCanBeDelivered(t *testing.T) {
+	for name, add := range map[string]func(*store.Store) error{
+		"removed before it published": func(s *store.Store) error {
+			return s.SetRemovals(store.Removal{Producer: st.Bob, Deadline: store.DefaultWindow, Ceiling: 1})
+		},
+		"known by a header": func(s *store.Store) error { return s.SaveHeaders(st.Chain(st.Bob, 2)[1].Header) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := storeWith(t, alice...)
+			want := stream.End(s)
+			st.Must(t, add(s))
+			if got, err := stream.Parse(stream.End(s).Short()); err != nil || !slices.Equal(got, want) {
+				t.Errorf("the checkpoint reads as %v, with the error %v", got, err)
+			}
+		})
+	}
+}

@@ -53,7 +53,9 @@ func End(s *store.Store) Cursor {
 				mark = mark.Without(e.Position())
 			}
 		}
-		marks.Advance(mark)
+		if mark.Seq > 0 { // a cursor names no producer that it has yet to begin
+			marks.Advance(mark)
+		}
 	}
 	return marks.Sorted()
 }

@@ -91,20 +91,24 @@ func (bs *Bases) noteSkip(l *logs.Log, last uint64) {
 		return
 	}
 	first, earlier := l.Through+1, bs.skipOf(l.Key)
+	var checkpoint uint64
+	if earlier != nil {
+		checkpoint = earlier.Checkpoint
+	}
 	if earlier != nil && earlier.First <= earlier.Last {
 		first = earlier.First
 	} else if o.proposal != nil && !o.proposal.Stored {
-		first = max(first, o.proposal.Seq+1) // the operator wants no earlier block
+		first, checkpoint = max(first, o.proposal.Seq+1), o.proposal.Seq // the operator wants no earlier block
 	}
 	bs.skips.add(store.Skip{
 		Producer: l.Key, First: first, Last: last, Deadline: bs.node.Now() + bs.node.Store.Window(),
-		Expired: expired && (earlier == nil || earlier.Expired),
+		Expired: expired && (earlier == nil || earlier.Expired), Checkpoint: checkpoint,
 	})
 }
 
 // noteCheckpointed is noteSkip for the node's own checkpoint. That skip has no blocks to seek.
 func (bs *Bases) noteCheckpointed(l *logs.Log, last uint64) {
-	bs.skips.add(store.Skip{Producer: l.Key, First: last + 1, Last: last, Deadline: bs.node.Now() + bs.node.Store.Window()})
+	bs.skips.add(store.Skip{Producer: l.Key, First: last + 1, Last: last, Deadline: bs.node.Now() + bs.node.Store.Window(), Checkpoint: last})
 }
 
 // ReclaimFrom has the skipped blocks from a number on sought, though a checkpoint spared them. Above a fork only their
@@ -115,7 +119,7 @@ func (bs *Bases) ReclaimFrom(l *logs.Log, first uint64) {
 	case s.First <= s.Last: // it has its turn already
 		s.First, s.Last, s.probe = first, l.Base-1, probe{}
 	default:
-		bs.skips.add(store.Skip{Producer: l.Key, First: first, Last: l.Base - 1, Deadline: s.Deadline})
+		bs.skips.add(store.Skip{Producer: l.Key, First: first, Last: l.Base - 1, Deadline: s.Deadline, Checkpoint: s.Checkpoint})
 	}
 }
 

@@ -310,7 +310,7 @@ func AppendMarks(b []byte, marks []Mark) []byte {
 	return b
 }
 
-// ParseMarks undoes AppendMarks.
+// ParseMarks undoes AppendMarks. It leaves out a mark from before the first block.
 func ParseMarks(b []byte) (marks []Mark, ok bool) {
 	var network Network
 	for in := (input{rest: b}); len(in.rest) > 0; {
@@ -322,6 +322,9 @@ func ParseMarks(b []byte) (marks []Mark, ok bool) {
 		}
 		if m.network = network; flags&hasAnchors != 0 {
 			m.anchors = string(in.bytes(in.uvarint()))
+		}
+		if !in.short && m == Begin(Position{Producer: m.Producer}, network) {
+			continue // earlier releases named such a key in a checkpoint, and it means no more than leaving it out
 		}
 		if in.short || !m.wellFormed() {
 			return nil, false

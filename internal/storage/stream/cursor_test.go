@@ -120,3 +120,11 @@ func TestACheckpointLeavesOutAKeyOfWhichNoBlockCanBeDelivered(t *testing.T) {
 		})
 	}
 }
+
+func TestACheckpointOfAnEarlierReleaseThatNamesAKeyWithoutBlocksIsRead(t *testing.T) {
+	// A node of f7e2ce67 gave this. It had three blocks of one key, and lacked the first of another.
+	const text = "c6UHCKkckDVjNJ8ho8aUOSrvwBTPuGMjgLu88qkiIUKiQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAARAAAAAIVqWqj0SRBGc2kJPZ6avdkpx1D4nxXi7ILyPLpAoXIRVkqOfgsL33MZ3QGOBoYYiAENxk3HwURZqX8va4FdiMbSsR16AxLCC3aHCQLEekGbsod_ZGj-BuI"
+	if c, err := stream.Parse(text); err != nil || len(c) != 1 || c[0].Seq != 3 {
+		t.Errorf("it reads as %v, with the error %v", c.Positions(), err)
+	}
+}

@@ -50,9 +50,10 @@ func TestIPv6PrivacyAddressesComeAndGo(t *testing.T) {
 		site := w.site()
 		address := w.addIPv6(site)
 		site.sh("ip -4 addr flush dev eth0; sysctl -q net.ipv6.conf.eth0.use_tempaddr=2; ip addr change %s/64 dev eth0 mngtmpaddr", address)
-		if route := string(site.sh("ip -6 route get 2001:db8:ffff::1")); strings.Contains(route, "src "+address+" ") {
-			t.Fatalf("the host has no temporary address: %s", route)
-		}
+		w.await("the host sends from a temporary address", time.Minute, func() bool { // the kernel makes it usable in the background
+			route := string(site.sh("ip -6 route get 2001:db8:ffff::1"))
+			return strings.Contains(route, "src 2001:db8:") && !strings.Contains(route, "src "+address+" ")
+		})
 		w.add("IPv6", site, nil)
 		stable = append(stable, "["+address+"]:7400")
 	}

@@ -86,14 +86,15 @@ func TestANewNodeJoinsByBlockSyncAfterTheRetention(t *testing.T) {
 	c.awaitWork(1)
 	c.await(5, 8, nil)
 	must(t, c.nodes[5].Stop()) // its positions will expire
+	c.await(0, 4, nil)         // so these files hold proposals that it lacks
 	segments, err := filepath.Glob(filepath.Join(c.dir, "node[0-3]", "larkcast", "*", "*.seg"))
 	if must(t, err); len(segments) < 4 {
 		t.Fatalf("the validators' proposals are in %q", segments)
 	}
+	// A file goes only with its last block, so also with those that a producer keeps longer because they are its own.
 	nodetest.Until(t, "the validators have deleted those files", func() bool {
 		return !slices.ContainsFunc(segments, func(path string) bool { _, err := os.Stat(path); return err == nil })
 	})
-	time.Sleep(35 * time.Second) // until after the next pruning, since a producer may keep its own blocks at the first
 
 	c.start(4, 5)
 	c.await(4, 1, func(commit testnet.Commit) bool { return commit.Stats.Proposals > 5 })

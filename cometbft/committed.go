@@ -33,18 +33,25 @@ type blockStore interface {
 	LoadBlock(height int64) *types.Block
 }
 
-// read takes in the blocks that were stored since the last call.
+// read takes in the blocks that were stored since the last call, and those that are stored meanwhile: a first call can take seconds.
 func (c *committed) read(blocks blockStore) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now, top := time.Now(), blocks.Height()
 	if c.txs == nil {
 		c.txs = map[txID]int64{}
 	}
-	if now.Sub(c.swept) > topicMemory/8 {
+	if now := time.Now(); now.Sub(c.swept) > topicMemory/8 {
 		c.swept = now
 		maps.DeleteFunc(c.txs, func(_ txID, until int64) bool { return until < now.Unix() })
 	}
+	for top := blocks.Height(); top != c.height; top = blocks.Height() {
+		c.readUpTo(top, blocks)
+	}
+}
+
+// readUpTo is called with mu held.
+func (c *committed) readUpTo(top int64, blocks blockStore) {
+	now := time.Now()
 	for height, at := top, now; height > c.height && now.Sub(at) < topicMemory; height-- {
 		block := blocks.LoadBlock(height)
 		if block == nil {

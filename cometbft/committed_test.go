@@ -2,6 +2,7 @@ package cometbft
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,5 +44,36 @@ func TestCommittedTransactionsAreKeptForTheTopicsMemoryAndReadOnce(t *testing.T)
 				t.Errorf("%d blocks were loaded, and %d transactions are kept", blocks.loads, len(c.txs))
 			}
 		})
+	}
+}
+
+// growingBlocks stores one of some further blocks whenever one is loaded.
+type growingBlocks struct {
+	countedBlocks
+	coming []*types.Block
+}
+
+func (b *growingBlocks) LoadBlock(height int64) *types.Block {
+	if len(b.coming) > 0 {
+		b.all, b.coming = append(b.all, b.coming[0]), b.coming[1:]
+	}
+	return b.countedBlocks.LoadBlock(height)
+}
+
+func TestTransactionsThatAreCommittedDuringAReadAreFound(t *testing.T) {
+	var chain []*types.Block
+	for i := range 10 {
+		chain = append(chain, &types.Block{Header: types.Header{Time: time.Now()}, Data: types.Data{Txs: types.Txs{fmt.Append(nil, i)}}})
+	}
+	var c committed
+	blocks := growingBlocks{countedBlocks{all: slices.Clone(chain[:3])}, chain[3:]}
+	c.read(&blocks)
+	for i, block := range blocks.all {
+		if !c.has(block.Txs[0]) {
+			t.Errorf("the transaction of block %d is not found", i+1)
+		}
+	}
+	if blocks.loads > len(blocks.all) {
+		t.Errorf("%d blocks were loaded %d times", len(blocks.all), blocks.loads)
 	}
 }

@@ -216,7 +216,7 @@ func (m *meter) closed(s *quic.Stream, aborted bool) {
 	m.mu.Lock()
 	m.stream(id).closed = true
 	if aborted && !m.dialed {
-		m.aborted = append(m.aborted[max(0, len(m.aborted)+1-maxAborted):], progress{id, m.stream(id).read})
+		m.aborted = append(m.aborted[max(0, len(m.aborted)+1-maxAborted):], m.progressOf(id))
 	}
 	m.mu.Unlock()
 	s.SetReceiveFinalSizeCallback(func(int64) {

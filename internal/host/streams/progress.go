@@ -88,8 +88,16 @@ func signal(c chan<- struct{}) {
 	}
 }
 
+// progressOf counts an end that is read, or is all that is left to read, as one byte more. The caller holds mu.
+func (m *meter) progressOf(id quic.StreamID) progress {
+	u := m.stream(id)
+	if u.endsAt(max(u.read, greetingSize)) {
+		return progress{id, u.end + 1}
+	}
+	return progress{id, u.read}
+}
+
 // appendProgress appends the lowest stream that this end has not seen, and then each that it still reads or has aborted, with how far it has read.
-// An end that is all that is left to read counts as one byte more.
 func (m *meter) appendProgress(b []byte) []byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -97,12 +105,7 @@ func (m *meter) appendProgress(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(m.unseen))
 	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(m.streams)), func(id quic.StreamID) bool { return m.streams[id].closed })
 	for _, id := range ids[max(0, len(ids)-maxListed):] {
-		u := m.streams[id]
-		read := u.read
-		if u.endsAt(max(read, greetingSize)) {
-			read = u.end + 1
-		}
-		b = progress{id, read}.appendTo(b)
+		b = m.progressOf(id).appendTo(b)
 	}
 	for _, p := range m.aborted {
 		b = p.appendTo(b)

@@ -449,3 +449,23 @@ func TestAStreamThatWasReadDoesNotCountThoughItsReadersLastProbeWasLost(t *testi
 		}
 	})
 }
+
+func TestAStreamThatWasReadToItsEndAndThenAbortedIsNotOwed(t *testing.T) {
+	for _, size := range []int{0, 1000} {
+		pair(t, func(t *testing.T, a, b *node) {
+			near, far := a.connect(t, b, "sink")
+			_, err := near.Write(make([]byte, size))
+			must(t, errors.Join(err, near.Close()))
+			_, err = io.ReadAll(far)
+			must(t, err)
+			far.(*Stream).Abort(nil)
+			time.Sleep(time.Second)
+			if unread := a.Flush(); unread > 0 {
+				t.Errorf("after %d bytes Flush gave %d", size, unread)
+			}
+			if time.Sleep(2 * idleLimit); a.connections() > 0 {
+				t.Errorf("after %d bytes the connection is kept", size)
+			}
+		})
+	}
+}

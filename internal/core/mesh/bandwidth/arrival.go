@@ -64,6 +64,16 @@ func (a *arrival) add(counter uint32, at env.Time) {
 	a.times, a.highest = append(a.times, at), append(a.highest, counter)
 }
 
+// body returns the times without the stragglers, which jitter has spread thinly behind the rest. It keeps at least two thirds.
+func (a *arrival) body() []env.Time {
+	end := a.times[len(a.times)-1] - a.disorder
+	n := len(a.times)
+	for n > 2*len(a.times)/3 && a.times[n-1] > end {
+		n--
+	}
+	return a.times[:n]
+}
+
 // arrived works out what a train says of the link that was being measured.
 func (e *Estimator) arrived(from *peer.Peer, a *arrival) {
 	a.silence.Stop()
@@ -77,6 +87,9 @@ func (e *Estimator) arrived(from *peer.Peer, a *arrival) {
 	pace := float64(a.train.Kbit) * wire.Kbit
 	// A slow link draws out the disorder that arose before it. Jitter itself is no longer than an answer may take.
 	b := trainBounds(a.times, int(a.train.Count), pace, min(a.disorder, from.Timeout()))
+	if body := a.body(); len(body) >= minTimed {
+		b.lower = min(max(b.lower, trainBounds(body, len(body), pace, 0).lower), b.upper)
+	}
 	if a.times[len(a.times)-1]-a.times[0] < 4*from.SchedDelay() {
 		b.upper = unbounded.upper // a wait for a processor, at either end, may be all that stretched it
 	}

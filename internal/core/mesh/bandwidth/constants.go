@@ -47,6 +47,9 @@ const (
 	minSpan, maxSpan = 8 * time.Millisecond, 100 * time.Millisecond
 	// maxSpread is the ratio of a train's bounds above which the next is longer.
 	maxSpread = 1.25
+	// A train that is made for a suspected fall refutes it by coming at refuting times that rate. Less lets jitter
+	// hide more falls, and more has fewer trains speak against a lie.
+	refuting = 1.5
 	// A downlink that shuts out a train carries at most shutOutSpread times what came meanwhile. Less follows smaller falls,
 	// and takes more bursts for one.
 	shutOutSpread = 2

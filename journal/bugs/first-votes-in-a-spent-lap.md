@@ -5,6 +5,4 @@
 All clocks went back 62 s, and 8 of 11 nodes restarted. In 5 starts of 30, the voter's first 1 to 6 votes were acknowledged, and never reached the nodes that had kept running.
 By reading, it casts before any peer that knows the free lap has answered. No fix was tried.
 
-Another tester saw steps of 3 to 55 s give readers `missed` for votes that they had had. That is not traced.
-
 **Test.** `TestAVoterThatFirstHearsRestartedPeersIsHeardAfterAllClocksAreSetBack` is expected to fail.

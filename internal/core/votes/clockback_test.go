@@ -102,3 +102,75 @@ func TestAVoterThatFirstHearsRestartedPeersIsHeardAfterAllClocksAreSetBack(t *te
 	w.run(retention)
 	w.expect(w.nodes, cast, 1)
 }
+
+func TestStepsOfAllClocksTellNoReaderOfVotesThatItHasHad(t *testing.T) {
+	for _, steps := range [][]time.Duration{{3}, {8}, {16}, {23}, {30}, {50}, {-55}, {3, 8, 16, 28, -55, 70, -3670, 3660}} {
+		t.Run(fmt.Sprintf("%d, the first by %d s", len(steps), steps[0]), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 3, 0)
+			cast := w.vote(w.nodes, 10, time.Minute)
+			for _, step := range steps {
+				w.run(time.Second)
+				w.setClocksBack(step * time.Second)
+				cast = append(cast, w.vote(w.nodes, 10, 10*time.Second)...)
+			}
+			cast = append(cast, w.vote(w.nodes, 10, time.Minute)...)
+			w.run(2 * countingTime)
+			w.expect(w.nodes, cast, 1)
+			w.expectNoneMissed()
+		})
+	}
+}
+
+// The node is cut off for over a window, before the step or while it passes that time again.
+func TestVotesThatAreLostAroundAStepOfAllClocksAreCountedOnce(t *testing.T) {
+	for _, by := range []time.Duration{3, 16, 23, 30, 50} {
+		for _, cutAt := range []int{0, 1} {
+			t.Run(fmt.Sprintf("by %d s, cut %d", by, cutAt), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, 4, 0)
+				n, voters := w.nodes[0], w.nodes[1:]
+				cast, lost := w.vote(voters, 10, time.Minute), 0
+				for pass := range 2 {
+					if pass == cutAt {
+						w.part(w.nodes[:1])
+					}
+					cast = append(cast, w.vote(voters, 10, 12*time.Second)...)
+					w.part(nil)
+					cast = append(cast, w.vote(voters, 10, 5*time.Second)...)
+					w.run(time.Second)
+					if lost = max(lost, n.lacks(cast)); pass == 0 { // some can still be fetched when their time comes again
+						w.setClocksBack(by * time.Second)
+					}
+				}
+				w.run(by*time.Second + 2*countingTime)
+				if lost == 0 || n.missed < lost || n.missed > lost+n.counted("drop_vote_outside_window") {
+					t.Errorf("%d votes were lost, and readers were told of %d", lost, n.missed)
+				}
+			})
+		}
+	}
+}
+
+// Peers' counts do not say in which lap a vote was cast: see journal/bugs/clock-steps-count-votes-as-missed.md.
+func TestANodeThatRestartsAroundAStepOfAllClocksTellsOfNoVotesThatItHasHad(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "and has delivered all")
+	w := newWorld(t, 3, 0)
+	cast := w.vote(w.nodes[1:], 10, time.Minute)
+	w.run(Window)
+	w.setClocksBack(50 * time.Second)
+	w.nodes[0].start()
+	w.run(time.Minute + 2*countingTime)
+	w.expect(w.nodes, cast, 1)
+	w.expectNoneMissed()
+}
+
+func (w *world) expectNoneMissed() {
+	w.t.Helper()
+	for i, n := range w.nodes {
+		if missed := n.missed + n.missedEarly; missed > 0 {
+			w.t.Errorf("node %d tells of %d missed votes, and has delivered all", i, missed)
+		}
+	}
+}

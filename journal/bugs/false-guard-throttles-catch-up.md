@@ -22,4 +22,4 @@ Counting the backlog as demand was not built. A long catch-up adds blocks as fas
 
 ## Cost
 
-A node behind a real guard that also has an outage of over 10 s trips the guard once more, as it does whenever its limit ends.
+A node behind a real guard that also has an outage of over 10 s [trips the guard once more](catch-up-trips-a-known-guard.md), as it does whenever its limit ends.

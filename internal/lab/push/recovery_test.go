@@ -249,6 +249,24 @@ func TestAShortOutageDoesNotThrottleTheCatchUpAfterALongOne(t *testing.T) {
 	}
 }
 
+// The guard passes the missed blocks in 2 s: see journal/bugs/catch-up-trips-a-known-guard.md.
+func TestTheCatchUpAfterALongOutageTripsNoKnownGuard(t *testing.T) {
+	knownbug.Expect(t, "after its return")
+	for seed := 2; seed <= 3; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			l, all := newLAN(t, 5, seed, "duration=48s", "blocks.size=1000000", "votes.rate=100", "drain=30s"), 1.0
+			l.ownLink(l.other).Down = scenario.Limits{PolicerPPS: 4000, PolicerBurst: 800, PolicerBarMs: 7000}
+			long := plan.Fault{Kind: scenario.Degrade, At: 15 * time.Second, For: 24 * time.Second, Nodes: []int{l.other}, Link: link.Conditions{Loss: &all}}
+			l.Plan.Faults = []plan.Fault{long}
+			saves, slots := run(t, l.Trial).Record.Nodes[l.other].Saves, l.Plan.Slots
+			if took := saves[len(saves)-1].At - long.At - long.For; len(saves) < len(slots) || took > promised {
+				t.Errorf("it had %d of %d blocks, %v after its return", len(saves), len(slots), took)
+			}
+		})
+	}
+}
+
 // failAsBlocksEnd begins an outage near the end of some blocks of 500 KB.
 func (l lan) failAsBlocksEnd(slots ...int) {
 	all := 1.0

@@ -34,6 +34,7 @@ func TestAKeyFailsOverToAStandby(t *testing.T) {
 	wantError(t, err, larkcast.ErrNotListed)
 	first, err := active.PublishDraft(ctx, draft)
 	must(t, err)
+	standby.AwaitBlock("one") // the third node's receipt may have confirmed it
 	must(t, active.Close())
 
 	draft.Label, draft.Body = "height 2", []byte("two")

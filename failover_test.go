@@ -43,6 +43,8 @@ func TestTwoNodesThatShareASignerBothHaveTheirBlocksConfirmed(t *testing.T) {
 			delete(owed, event.Block.Hash)
 		}
 	}
+	a.AwaitBlock("three")
+	must(t, a.WaitReady(ctx))
 	repeat, err := a.SubmitDraft(ctx, shared(2, "another two"))
 	must(t, err)
 	must(t, repeat.Wait(ctx))
@@ -68,6 +70,7 @@ func TestOfTwoNodesThatShareAGuardOneSigns(t *testing.T) {
 	for i, body := range []string{"one", "two", "three"} {
 		expect(t, stream, uint64(i+1), []byte(body))
 	}
+	must(t, a.WaitReady(nodetest.Context(t)))
 	mustPublish(t, a, shared(4, "four"))
 }
 

@@ -45,7 +45,7 @@ func (s choosySigner) Sign(random io.Reader, message []byte, opts crypto.SignerO
 }
 
 func TestHintsPassAGuardAndOutliveNoAbandonedDraft(t *testing.T) {
-	t.Parallel()
+	// Not parallel: a hint that is held up is lost.
 	net := nodetest.New(t, 3)
 	producer, reader, keys := net.Members[0], net.Members[1], net.ListProducers(2)
 	guard, err := larkcast.CreateGuard(filepath.Join(t.TempDir(), "guard"), keys[0])
@@ -135,7 +135,7 @@ func TestAJudgeSeesUnsealedBlocksOnlyIfItAsks(t *testing.T) {
 }
 
 func TestOnlyUnsealedHintsCostTheirKeyRate(t *testing.T) {
-	t.Parallel()
+	// Not parallel: a hint that is held up is lost.
 	net := nodetest.New(t, 2)
 	net.Network.Limits.BlockBytesPerSecond = 1000 // so the burst is one largest block
 	net.Write()
@@ -153,7 +153,7 @@ func TestOnlyUnsealedHintsCostTheirKeyRate(t *testing.T) {
 }
 
 func TestASentryUsesItsPrivatePeersHints(t *testing.T) {
-	t.Parallel()
+	// Not parallel: a hint that is held up is lost.
 	net := nodetest.New(t, 3)
 	sentry, producer := net.Members[0], net.Members[2]
 	net.Network.Confirmations = 1

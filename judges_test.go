@@ -81,7 +81,7 @@ func TestJudgeVoteGetsOneCallAtATime(t *testing.T) {
 }
 
 func TestJudgesThatNeverReturnHoldUpNothingElse(t *testing.T) {
-	t.Parallel()
+	// Not parallel: its votes must be cast within MaxVoteWait.
 	net := nodetest.New(t, 2)
 	net.Members[1].Config.Judges = larkcast.Judges{
 		Blocks: func(context.Context, []larkcast.Block) ([]larkcast.Verdict, error) {

@@ -63,7 +63,7 @@ func awaitSaved(t *testing.T, api http.Handler, blocks uint64) larkcast.Status {
 }
 
 func TestTenLateBlocksShowInMetricsStatusAndLog(t *testing.T) {
-	t.Parallel()
+	// Not parallel: a wait for the processor would be another cause.
 	const blocks, delay = 10, 3 * time.Second
 	// Each case holds the blocks up until released is closed.
 	for cause, holdUp := range map[string]func(producer, receiver *nodetest.Member, released chan struct{}) (begin func()){

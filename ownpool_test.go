@@ -8,7 +8,7 @@ import (
 )
 
 func TestABlockIsRebuiltFromAddedLentAndGossipedTransactions(t *testing.T) {
-	t.Parallel()
+	// Not parallel: the lookup must outrun the push.
 	net, all, lent := nodetest.New(t, 4), mempool{}, mempool{}
 	producer, m := net.Members[0], net.Members[1]
 	m.Config.Pool, m.Config.PoolSize = lent, 8<<20
@@ -37,7 +37,10 @@ func TestABlockIsRebuiltFromAddedLentAndGossipedTransactions(t *testing.T) {
 		return err == nil && status.Pool.Transactions == len(added)+len(posted)
 	})
 	blocks, most := follow(t, m, ""), uint64(0)
-	for i, d := range drafts {
+	// A block can outrun its list, so the blocks go on until one has not.
+	for i := 0; i < len(drafts) || most == 0 && i < 20*len(drafts); i++ {
+		d := drafts[i%len(drafts)]
+		d.Body = append(nodetest.Random(400), d.Body[400:]...) // no pool has the first transaction
 		before := counterOf(t, m, "known_bytes")
 		_, err := producer.PublishDraft(nodetest.Context(t), d)
 		must(t, err)

@@ -82,11 +82,11 @@ func TestAValidatorBehindSentriesPublishesVotesAndIsListedByThemAlone(t *testing
 			stream.Close()
 		}
 		id := from.MustPublish(body)
-		for ctx := nodetest.Context(t); ; time.Sleep(10 * time.Millisecond) {
-			if got, err := to.Fetch(id); err == nil && bytes.Equal(got.Body, body) {
-				break
-			}
-			must(t, ctx.Err())
+		for _, m := range net.Members { // one that still lacked it could be too far behind to vote next
+			nodetest.Until(t, "the block", func() bool {
+				got, err := m.Fetch(id)
+				return err == nil && bytes.Equal(got.Body, body) && m.Ready() == nil
+			})
 		}
 	}
 

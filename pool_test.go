@@ -2,6 +2,7 @@ package larkcast_test
 
 import (
 	"bytes"
+	"context"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -58,7 +59,7 @@ func counterOf(t *testing.T, m *nodetest.Member, name string) uint64 {
 }
 
 func TestEveryNodeGetsBlocksWithKnownTransactionsWhateverItsPool(t *testing.T) {
-	t.Parallel()
+	// Not parallel: the lookups must outrun the push.
 	net, pool := nodetest.New(t, 5), mempool{}
 	var drafts []larkcast.Draft
 	for range 7 {
@@ -107,10 +108,26 @@ func (s headersOnly) Sign(random io.Reader, message []byte, opts crypto.SignerOp
 	return s.Signer.Sign(random, message, opts)
 }
 
+// listFirst has a header wait for the signature of its list, which would else have only 100 ms more.
+type listFirst struct {
+	crypto.Signer
+	listed context.Context
+	done   func()
+}
+
+func (s listFirst) Sign(random io.Reader, message []byte, opts crypto.SignerOpts) ([]byte, error) {
+	if bytes.HasPrefix(message, []byte("larkcast block")) {
+		<-s.listed.Done()
+	}
+	defer s.done()
+	return s.Signer.Sign(random, message, opts)
+}
+
 func TestAGuardSignsAListAndASignerThatWillNotStillPublishes(t *testing.T) {
 	t.Parallel()
 	net := nodetest.New(t, 2)
-	guard, err := larkcast.CreateGuard(filepath.Join(t.TempDir(), "guard"), ed25519.NewKeyFromSeed(nodetest.Random(32)))
+	listed, done := context.WithCancel(t.Context())
+	guard, err := larkcast.CreateGuard(filepath.Join(t.TempDir(), "guard"), listFirst{ed25519.NewKeyFromSeed(nodetest.Random(32)), listed, done})
 	must(t, err)
 	m := net.Members[0]
 	m.Config.SignHints = true

@@ -83,7 +83,7 @@ func wantDialError(t *testing.T, from *nodetest.Member, to larkcast.Key, service
 }
 
 func TestAPeerConnIsANetConn(t *testing.T) {
-	t.Parallel()
+	// Not parallel: PingPong has a minute for its 1,000 messages.
 	m := twoPeers(t)
 	l, err := m[1].Listen("pipe")
 	nodetest.Must(t, err)

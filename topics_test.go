@@ -54,7 +54,7 @@ func TestPostsPassASentryBothWays(t *testing.T) {
 }
 
 func TestANodeThatPostsAndClosesAtOnceIsHeard(t *testing.T) {
-	t.Parallel()
+	// Not parallel: Close waits only a moment.
 	m := twoPeers(t)
 	_, stream := subscribe(t, m[0], larkcast.TopicConfig{})
 	long := nodetest.Random(50_000)

@@ -315,7 +315,7 @@ func TestANodeThatIsClosedFirstSendsTheVotesThatItAccepted(t *testing.T) {
 }
 
 func TestABatchLargerThanTheCreditIsTakenWhole(t *testing.T) {
-	t.Parallel()
+	// Not parallel: its votes must be cast within MaxVoteWait.
 	const votes = 200
 	members := nodetest.Running(t, 2)
 	stream := members[1].Votes()

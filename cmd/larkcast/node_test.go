@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -48,11 +47,10 @@ func TestANodeOutlivesTheReaderOfItsLog(t *testing.T) {
 
 func TestConnectionsLeaveTheNodeItsDescriptors(t *testing.T) {
 	t.Parallel()
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, errors.Join(err, free.Close()))
-	_, _, dir := startProcess(t, "ulimit -n 256", nil, "--metrics", free.Addr().String())
+	metrics := nodetest.Address(t)
+	_, _, dir := startProcess(t, "ulimit -n 256", nil, "--metrics", metrics)
 	for range 300 {
-		leaked, err := net.Dial("tcp", free.Addr().String())
+		leaked, err := net.Dial("tcp", metrics)
 		must(t, err)
 		defer leaked.Close()
 		_, _ = fmt.Fprint(leaked, "GET /readyz HTTP/1.1\r\nHost: node\r\n\r\n")

@@ -41,15 +41,8 @@ func TestCrashes(t *testing.T) {
 		o = ordeal{nodes: 16, producers: 4, largestBlock: 1_500_000, kills: 200, duration: 150 * time.Second, freeze: time.Minute}
 	}
 	// If processes start slowly, the outages overlap, and so few nodes are up that nothing can be confirmed.
-	// Such a round is held to every promise too, but it is no evidence, so another follows.
-	for round := 1; !o.run(t) && !t.Failed(); round++ {
-		if round == mostRounds {
-			t.Fatalf("none of %d rounds had enough load, and a block confirmed in its freeze", round)
-		}
-	}
+	untilARoundHas(t, "enough load, and a block confirmed in its freeze", o.run)
 }
-
-const mostRounds = 5
 
 // run checks one round, and reports whether it confirmed enough blocks to prove anything.
 func (o ordeal) run(t *testing.T) (evidence bool) {

@@ -64,6 +64,18 @@ func (p *program) kill(t *testing.T) {
 	}
 }
 
+// untilARoundHas repeats a run that a busy machine can leave without the evidence that its test is for.
+// Such a round is held to every promise too, and any failure ends the test.
+func untilARoundHas(t *testing.T, evidence string, run func(*testing.T) bool) {
+	t.Helper()
+	const mostRounds = 5
+	for round := 1; !run(t) && !t.Failed(); round++ {
+		if round == mostRounds {
+			t.Fatalf("none of %d rounds had %s", round, evidence)
+		}
+	}
+}
+
 // quickLinks completes a scenario whose nodes are 10 ms apart.
 const quickLinks = `
 [[link]]

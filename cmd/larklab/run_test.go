@@ -110,6 +110,8 @@ func TestUpServesCurlAndLeavesNothingWhenKilled(t *testing.T) {
 	}
 }
 
+const partition = `{at = "2s", for = "1s", do = "partition", share = 0.25}`
+
 const everyEvent = `
 churn = {per_hour = 900}
 event = [
@@ -119,7 +121,7 @@ event = [
 	{at = "0s", do = "slow_disk", share = 1, role = "producer", fsync_ms = 150},
 	{at = "1s", for = "2s", do = "votes", rate = 30},
 	{at = "1500ms", for = "1s", do = "kill", share = 0.125, disk = "old"},
-	{at = "2s", for = "1s", do = "partition", share = 0.25},
+	` + partition + `,
 	{at = "3s", for = "1s", do = "kill", share = 0.125, disk = "empty"},
 	{at = "4s", for = "1s", do = "pause", share = 0.125},
 	{at = "4s", do = "join", share = 0.125},
@@ -153,9 +155,12 @@ func TestRunDoesEveryEvent(t *testing.T) {
 	lab := newProgram(t, "run", writeScenario(t, smallBlocks+everyEvent), "--json", "--scratch", scratch, "--out", out).start(t)
 	lab.wantExit(t, 0)
 	r := decodeResult(t, lab)
-	if r.Publishes.Confirmed != 8 || r.Latency.Samples == 0 || r.Drops["partition"] == 0 ||
-		r.Cost.CPUMsPerNodeBlock == 0 || r.Cost.RSSMBP95 == 0 || !isEmpty(t, scratch) {
+	if r.Publishes.Confirmed != 8 || r.Latency.Samples == 0 || r.Cost.CPUMsPerNodeBlock == 0 || r.Cost.RSSMBP95 == 0 || !isEmpty(t, scratch) {
 		t.Errorf("got %+v", r)
+	}
+	// The partition falls on two joiners, and ends 1.7 s after they are started. On a busy machine they have sent nothing by then.
+	if r.Drops["partition"] == 0 && partitionDropsAmongRunningNodes(t) == 0 {
+		t.Error("a partition drops nothing")
 	}
 	parts, err := record.ReadDir(out)
 	if err != nil {
@@ -172,6 +177,13 @@ func TestRunDoesEveryEvent(t *testing.T) {
 			}
 		}
 	}
+}
+
+func partitionDropsAmongRunningNodes(t *testing.T) int64 {
+	file := writeScenario(t, smallBlocks+"event = ["+partition+"]")
+	lab := newProgram(t, "run", file, "--json", "--scratch", shortTempDir(t)).start(t)
+	lab.wantExit(t, 0)
+	return decodeResult(t, lab).Drops["partition"]
 }
 
 var storm = flag.Bool("storm", false, "run the vote storm on 48 processes, which needs 16 idle cores")
@@ -198,6 +210,11 @@ func TestRunOnFourMachinesOfWhichOneIsMissingAndOneCrashes(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs several loopback addresses")
 	}
+	// Machines share a fixed start, so nothing waits for processes that begin slowly.
+	untilARoundHas(t, "its machines in time, and a block that was confirmed and timed", runOnFourMachines)
+}
+
+func runOnFourMachines(t *testing.T) (evidence bool) {
 	file, scratch, out, port := writeScenario(t, smallBlocks), shortTempDir(t), t.TempDir(), nodetest.Port(t)
 	machine := func(index int, start time.Time) *program {
 		return newProgram(t, "run", file, "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4", "--index", fmt.Sprint(index),
@@ -219,8 +236,10 @@ func TestRunOnFourMachinesOfWhichOneIsMissingAndOneCrashes(t *testing.T) {
 	report := newProgram(t, "report", out, "--json").start(t)
 	report.wantExit(t, 0)
 	r := decodeResult(t, report)
-	if len(r.Hosts) != 4 || !r.Hosts[0].Missing || r.Hosts[1].Crashed || !r.Hosts[3].Crashed || r.Hosts[3].ClockRoot != 1 ||
-		r.Publishes.Confirmed == 0 || r.Latency.Samples == 0 {
-		t.Errorf("got %+v", r)
+	t.Logf("got %+v", r)
+	cameLate := strings.Contains(steady[0].stderr.String(), "count as dead until now")
+	if len(r.Hosts) != 4 || !r.Hosts[0].Missing || r.Hosts[1].Crashed && !cameLate || !r.Hosts[3].Crashed || r.Hosts[3].ClockRoot != 1 {
+		t.Error("the machines are misreported")
 	}
+	return !cameLate && r.Publishes.Confirmed > 0 && r.Latency.Samples > 0
 }

@@ -52,11 +52,15 @@ func (f *Fork) Publish(seq uint64, body string) {
 	Must(f.t, err)
 }
 
-// Heal ends the partition, and waits until the reader has the primary's block.
+// Heal ends the partition, and waits until the reader and the standby have the primary's block.
+// If that was slow to come, it has left them unready for a moment.
 func (f *Fork) Heal() {
 	f.t.Helper()
 	f.cutOff(false)
-	f.Reader.AwaitBlock("another two")
+	for _, m := range []*Member{f.Reader, f.Standby} {
+		m.AwaitBlock("another two")
+		Must(f.t, m.WaitReady(Context(f.t)))
+	}
 }
 
 func (f *Fork) cutOff(cut bool) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"syscall"
 	"testing"
 )
 
@@ -43,6 +44,8 @@ func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 
 // probe finds the ports of programs that are no tests.
 func probe(first int) error {
+	syscall.ForkLock.RLock() // a process that started meanwhile would keep the ports for a moment
+	defer syscall.ForkLock.RUnlock()
 	for port := first; port < first+LotSize; port++ {
 		udp, err := net.ListenPacket("udp", loopback(port))
 		if err != nil {

@@ -35,9 +35,10 @@ func TestBlocksThatWereNotWaitedForSwallowNoLaterOnes(t *testing.T) {
 
 func TestAnAnswerThatWasNotWaitedForReportsNoFault(t *testing.T) {
 	t.Parallel()
-	members := nodetest.Running(t, 2)
-	members[1].Muted.Store(true)
-	problem := newCaller(t, members[0]).refused("POST /v1/blocks?wait=0", "one", 504, "pending")
+	net := nodetest.New(t, 2)
+	// A silent peer would soon be a fault.
+	net.Members[1].Config.JudgeBlock = func(larkcast.Block) larkcast.Verdict { return larkcast.NotYet }
+	problem := newCaller(t, net.StartAll()[0]).refused("POST /v1/blocks?wait=0", "one", 504, "pending")
 	equal(t, problem["error"], larkcast.ErrPending.Error())
 }
 

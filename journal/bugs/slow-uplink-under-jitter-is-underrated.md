@@ -14,8 +14,8 @@ The estimate is a train's lower bound. Jitter spreads the last datagrams thinly 
 
 ## Fix
 
-- The lower bound is also taken without the stragglers: the datagrams of the last stretch that is as long as the train's disorder, and at most a third.
-- That made the train after a suspected fall a little longer. Its loose upper bound was then reported, and outvoted the fall. So such a train is now passed over whenever its bounds fit both the suspected rate and the estimate, and not only when it has none.
+The lower bound of a reordered train is also taken without the stragglers: the datagrams of the last stretch that is as long as the train's disorder, and at most a third.
+That is done only if the train has outlasted the jitter, so that its upper bound is at most half of its pace. Otherwise its report has no upper bound. A train that comes in order is judged as before.
 
 ## Attempts
 
@@ -24,20 +24,30 @@ The median estimate as a share of the link, after 8 s in virtual time. In bracke
 | | 10 Mbit/s, 60 ms | 4, 30 ms | 2, 200 ms | 100, 30 ms |
 | --- | --- | --- | --- | --- |
 | before | 0.74 (0) | 0.81 (0) | 0.80 (0) | 0.53 (0) |
-| the first part alone | 0.92 (32) | 0.90 (0) | 0.91 (25) | 0.86 (0) |
+| no stragglers in any train's lower bound | 0.92 (32) | 0.90 (0) | 0.91 (25) | 0.86 (0) |
 | and a train counts as hidden by its old bound | 0.92 (21) | 0.90 (0) | 0.91 (0) | 0.46 (0) |
-| both parts, but 1.12 times the suspected rate refutes a fall | 0.93 (0) | 0.90 (0) | 0.92 (9) | 0.86 (0) |
-| both parts | 0.93 (0) | 0.90 (0) | 0.91 (0) | 0.86 (0) |
+| the second row, and the sender passes over a short train that fits both a suspected fall and the estimate | 0.93 (0) | 0.90 (0) | 0.91 (0) | 0.86 (0) |
+| the fix | 0.91 (0) | 0.90 (0) | 0.91 (0) | 0.53 (0) |
 
-The tester's own patch cut the train at its end marker, which comes at a random time. It left 2 real runs of 8 late, and overrated some links in the rig too.
-The best lower bound of all cuts read up to 1.23 of the link. Passing over every train that does not bear out the estimate gave the same table as the fix, but would drop honest answers to a lie.
+In the second row the train after a suspected fall is a little longer. Its loose upper bound was then reported, and outvoted the fall.
+
+The fourth row was the best, and was the fix at first (`1c4bf74a`). But a report does not say whether its train was reordered, so that rule also met trains that came in order.
+It did so twice among 300 simulated nodes, and `TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce` then failed: 31 deliveries were missing, with repair turned off. We did not trace that, and took the rule out.
+
+The tester's own patch cut the train at its end marker, which comes at a random time. It left 2 real runs of 8 late, and overrated some links in virtual time. The best lower bound of all cuts read up to 1.23 of the link.
 
 ## Test
 
-`TestStragglersDoNotMakeASlowUplinkReadAsSlower` fails without either part. The tester's case held in 5 runs of 5 at 10 Mbit/s, which read as 9.0 to 10.7, and in 2 of 2 at 4 Mbit/s. The slowest block took under 4 s. Without the fix all 4 runs were late.
+`TestStragglersDoNotMakeASlowUplinkReadAsSlower` failed before. The tester's case held in 3 runs of 3 at 10 Mbit/s, which read as 8.6 to 9.4, and in 2 of 2 at 4 Mbit/s. The slowest block took about 3 s. Without the fix all 4 runs were late.
 The case of the fix for reordering still holds.
+
+## What is left
+
+An uplink above the first guess of 20 Mbit/s is found by trains that do not outlast the jitter. With 30 ms, 30 Mbit/s still read as 21, and 100 as 53. `TestAnUplinkAboveTheFirstGuessIsFoundThoughItReorders` is expected to fail.
+The fourth row cures that, and needs a flag in the report to keep it from other trains.
+
+The far end judges an uplink's trains, so peers of earlier releases still underrate it.
 
 ## Cost
 
-With 100 ms of jitter, 10 Mbit/s stays at the first guess of 20 in 60 seeds of 200, where it did in 51. In the others it reads as 0.91 of the link, and not 0.64.
-The far end judges an uplink's trains, so peers of earlier releases still underrate it.
+With 100 ms of jitter, 10 Mbit/s stays at the first guess in 60 seeds of 200, where it did in 51. In the others it reads as 0.91 of the link, and not 0.64.

@@ -64,14 +64,18 @@ func (a *arrival) add(counter uint32, at env.Time) {
 	a.times, a.highest = append(a.times, at), append(a.highest, counter)
 }
 
-// body returns the times without the stragglers, which jitter has spread thinly behind the rest. It keeps at least two thirds.
-func (a *arrival) body() []env.Time {
-	end := a.times[len(a.times)-1] - a.disorder
-	n := len(a.times)
-	for n > 2*len(a.times)/3 && a.times[n-1] > end {
+// withoutStragglers revises the bounds of a reordered train. If it has outlasted the jitter, a link has spaced all but its last datagrams,
+// which jitter has spread thinly behind the rest. If it has not, its upper bound would only outvote those of longer trains.
+func (a *arrival) withoutStragglers(b bounds, pace float64) bounds {
+	if b.upper > outlasted*pace {
+		return bounds{b.lower, unbounded.upper}
+	}
+	n, end := len(a.times), a.times[len(a.times)-1]-a.disorder
+	for n > max(2*len(a.times)/3, minTimed) && a.times[n-1] > end {
 		n--
 	}
-	return a.times[:n]
+	b.lower = min(max(b.lower, trainBounds(a.times[:n], n, pace, 0).lower), b.upper)
+	return b
 }
 
 // arrived works out what a train says of the link that was being measured.
@@ -87,9 +91,6 @@ func (e *Estimator) arrived(from *peer.Peer, a *arrival) {
 	pace := float64(a.train.Kbit) * wire.Kbit
 	// A slow link draws out the disorder that arose before it. Jitter itself is no longer than an answer may take.
 	b := trainBounds(a.times, int(a.train.Count), pace, min(a.disorder, from.Timeout()))
-	if body := a.body(); len(body) >= minTimed {
-		b.lower = min(max(b.lower, trainBounds(body, len(body), pace, 0).lower), b.upper)
-	}
 	if a.times[len(a.times)-1]-a.times[0] < 4*from.SchedDelay() {
 		b.upper = unbounded.upper // a wait for a processor, at either end, may be all that stretched it
 	}
@@ -101,6 +102,9 @@ func (e *Estimator) arrived(from *peer.Peer, a *arrival) {
 		return
 	}
 	b = b.below(min(pace, e.down.rate/crossTraffic))
+	if a.disorder > 0 {
+		b = a.withoutStragglers(b, pace)
+	}
 	report := &wire.TrainReport{ID: a.train.ID, LowerKbit: kbit(b.lower)}
 	if !math.IsInf(b.upper, 1) {
 		report.UpperKbit = kbit(b.upper)

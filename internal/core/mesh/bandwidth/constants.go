@@ -47,9 +47,6 @@ const (
 	minSpan, maxSpan = 8 * time.Millisecond, 100 * time.Millisecond
 	// maxSpread is the ratio of a train's bounds above which the next is longer.
 	maxSpread = 1.25
-	// A train that is made for a suspected fall refutes it by coming at refuting times that rate. Less lets jitter
-	// hide more falls, and more has fewer trains speak against a lie.
-	refuting = 1.5
 	// A downlink that shuts out a train carries at most shutOutSpread times what came meanwhile. Less follows smaller falls,
 	// and takes more bursts for one.
 	shutOutSpread = 2
@@ -59,6 +56,9 @@ const (
 	// have met that limit and not this node's. More tells apart links that are more alike, and
 	// believes more trains that were slowed by a far end which overrates itself.
 	saturated = 0.75
+	// A reordered train has outlasted the jitter if its upper bound is at most this share of its pace. More lets short trains
+	// outvote a fall, and less finds fewer falls.
+	outlasted = 0.5
 	// The pause between trains triples from firstPause to lastPause, and starts again when the estimate
 	// moves. So an idle link that recovers is noticed within a few times as long as it was slow.
 	firstPause, lastPause = 400 * time.Millisecond, 5 * time.Minute

@@ -59,8 +59,8 @@ func trainLength(rate float64, span time.Duration) int {
 
 // bound takes one train's bounds.
 func (e *estimate) bound(b bounds, via *peer.Peer) verdict {
-	// A train that is made for a lower rate is shorter. If its bounds have room for both about that rate and the estimate, it does not speak against the fall.
-	if e.tested < e.rate && b.lower < min(refuting*e.tested, e.rate/tolerance) && b.upper*tolerance >= e.rate {
+	// A train that is made for a lower rate is shorter. If jitter hides it, that does not speak against the fall.
+	if b == unbounded && e.tested < e.rate {
 		e.tested, e.span = e.rate, maxSpan
 		return open
 	}

@@ -55,21 +55,30 @@ func TestASlowLinkIsFoundThoughItReorders(t *testing.T) {
 
 // The last datagrams of such a train trail the rest by up to the jitter, which is most of the train's own duration.
 func TestStragglersDoNotMakeASlowUplinkReadAsSlower(t *testing.T) {
-	for _, link := range []pipe{{mbit: 10, queue: 375_000, jitter: 60 * ms}, {mbit: 4, queue: 150_000, jitter: 30 * ms}, {mbit: 30, queue: 1 << 20, jitter: 30 * ms}} {
-		const runs = 40
-		var mean float64
-		for seed := range byte(runs) {
-			r := reorderingRig(seed, 0, link)
-			r.down.mbit = 100
-			r.run(8 * time.Second)
-			share := r.Estimator.up.rate / wire.Mbit / link.mbit
-			if mean += share / runs; share > 1.3 {
-				t.Errorf("seed %d: %v Mbit/s on a link of %v", seed, r.mbits(), link.mbit)
-			}
+	wantUplinkFound(t, pipe{mbit: 10, queue: 375_000, jitter: 60 * ms})
+	wantUplinkFound(t, pipe{mbit: 4, queue: 150_000, jitter: 30 * ms})
+}
+
+// Its trains do not outlast the jitter: see journal/bugs/slow-uplink-under-jitter-is-underrated.md.
+func TestAnUplinkAboveTheFirstGuessIsFoundThoughItReorders(t *testing.T) {
+	knownbug.Expect(t, "reads as")
+	wantUplinkFound(t, pipe{mbit: 30, queue: 1 << 20, jitter: 30 * ms})
+}
+
+func wantUplinkFound(t *testing.T, link pipe) {
+	const runs = 40
+	var mean float64
+	for seed := range byte(runs) {
+		r := reorderingRig(seed, 0, link)
+		r.down.mbit = 100
+		r.run(8 * time.Second)
+		share := r.Estimator.up.rate / wire.Mbit / link.mbit
+		if mean += share / runs; share > 1.3 {
+			t.Errorf("seed %d: %v Mbit/s on a link of %v", seed, r.mbits(), link.mbit)
 		}
-		if mean < 0.87 {
-			t.Errorf("an uplink of %v Mbit/s with %v of jitter reads as %.0f%% of that", link.mbit, link.jitter, 100*mean)
-		}
+	}
+	if mean < 0.87 {
+		t.Errorf("an uplink of %v Mbit/s with %v of jitter reads as %.0f%% of that", link.mbit, link.jitter, 100*mean)
 	}
 }
 

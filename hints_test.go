@@ -163,16 +163,10 @@ func TestASentryUsesItsPrivatePeersHints(t *testing.T) {
 	sentry.Config.PrivatePeers = []larkcast.Key{key}
 	producer.Config.Sentries, producer.Config.Bootstrap = []string{sentry.Config.Listen}, []string{}
 	net.StartAll()
-	// A block can outrun the lookup of its hint, so the blocks go on until one has not.
-	for blocks := uint64(1); blocks <= 10; blocks++ {
-		helped, raised := countOf(sentry, "blocks_with_head_start"), countOf(sentry, "needs_raised")
-		w := begun(t, producer, larkcast.Draft{}, nodetest.Random(500_000))
-		awaitCount(t, sentry, "hints_received", blocks)
-		sealed(t, w)
-		awaitCount(t, sentry, "saved_blocks", blocks)
-		if countOf(sentry, "blocks_with_head_start") == helped+1 && countOf(sentry, "needs_raised") == raised {
-			return
-		}
+	w := begun(t, producer, larkcast.Draft{}, nodetest.Random(500_000))
+	awaitCount(t, sentry, "hints_received", 1)
+	sealed(t, w)
+	if awaitCount(t, sentry, "saved_blocks", 1); countOf(sentry, "blocks_with_head_start") != 1 || countOf(sentry, "needs_raised") != 0 {
+		t.Error("the sentry asked for bytes that it held")
 	}
-	t.Error("the sentry asked for bytes that it held, in every block")
 }

@@ -37,10 +37,7 @@ func TestABlockIsRebuiltFromAddedLentAndGossipedTransactions(t *testing.T) {
 		return err == nil && status.Pool.Transactions == len(added)+len(posted)
 	})
 	blocks, most := follow(t, m, ""), uint64(0)
-	// A block can outrun its list, so the blocks go on until one has not.
-	for i := 0; i < len(drafts) || most == 0 && i < 20*len(drafts); i++ {
-		d := drafts[i%len(drafts)]
-		d.Body = append(nodetest.Random(400), d.Body[400:]...) // no pool has the first transaction
+	for i, d := range drafts {
 		before := counterOf(t, m, "known_bytes")
 		_, err := producer.PublishDraft(nodetest.Context(t), d)
 		must(t, err)

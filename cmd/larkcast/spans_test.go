@@ -40,20 +40,14 @@ func TestTheCommandsSpansFindWhatASidecarHasPooled(t *testing.T) {
 	m.Serve()
 	sidecar := client.Unix(m.Config.DataDir)
 	defer sidecar.Close()
-	knownBytes := func() uint64 {
-		status, err := m.Status()
-		must(t, err)
-		return status.Events["known_bytes"]
-	}
-	// A block can outrun its list, so the blocks go on until one has not.
-	for i := 0; i < 4 || knownBytes() == 0 && i < 80; i++ {
+	for range 4 {
 		body := nodetest.Random(400_000)
 		spans, public := cut(body)
 		must(t, sidecar.AddToPool(t.Context(), public...))
 		must(t, exec.Command("larkcast", "publish", "--data", producer.Config.DataDir, "--spans", fileWith(t, httpapi.FormatSpans(spans)), fileWith(t, body)).Run())
 	}
-	if known := knownBytes(); known < 360_000 {
-		t.Errorf("the node knew %d bytes", known)
+	if status, err := m.Status(); err != nil || status.Events["known_bytes"] < 360_000 {
+		t.Errorf("the node counted %v: %v", status.Events, err)
 	}
 }
 

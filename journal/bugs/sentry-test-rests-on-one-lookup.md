@@ -10,15 +10,11 @@ With the first block's lookup held up for 400 ms, `TestASentryUsesItsPrivatePeer
 
 A node whose lookup takes over about 100 ms asks for the whole block, as it should. The test published one block, and demanded that this had not happened.
 
+## A change that was undone
+
+The test was made to publish up to ten blocks, until the sentry had used one's hint and asked for no more of it. It then passed under the same hold-up.
+A second reader put the single block back, since that version would not notice a sentry that wastes only some hints.
+
 ## Fix
 
-It publishes until the sentry has used a block's hint and asked for no more of that block, ten blocks at most, like [its neighbours](tests-that-assumed-an-order.md#two-more).
-So it no longer notices a sentry that wastes only some hints.
-
-## Test
-
-That one. With the same hold-up it passes 5 runs of 5. With a sentry that takes every push whole, it fails 5 of 5.
-
-## Cost
-
-None.
+The test [runs alone](tests-raced-their-neighbours.md), with its checks as they were. A stall of over 100 ms at the wrong moment can still fail it.

@@ -14,8 +14,9 @@ Machines share a fixed start, so there nothing waits for a node to be ready.
 ## Fix
 
 If the partition drops nothing, the same one is run on nodes that were up from the start, and must drop packets there.
-The test on four machines follows a round that proves nothing with another, up to five, as `TestCrashes` does. So does the test of pools, in which one node has only two chances of a head start.
-Every round is held to every promise.
+The test on four machines follows a round that proves nothing with another, up to five, as `TestCrashes` does.
+Every round is held to every promise, but a machine that says that it came late may count as crashed in a round that is then no evidence.
+The test of pools got such rounds too. A second reader took them out, since it had never failed for want of a head start.
 
 ## Test
 

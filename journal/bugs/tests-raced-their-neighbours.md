@@ -20,7 +20,6 @@ In each, a node must beat a fixed time or its own push. Up to 23 other tests ran
 ## Fix
 
 These run alone, as do two more that rely on a hint or a lookup. Their limits and assertions are the same.
-The two tests that gave a pool only four blocks now go on until one has used it, for at most 80.
 In `TestAGuardSignsAListAndASignerThatWillNotStillPublishes` the header's signature waits for the list's, which had only 100 ms more. That one was not seen to fail.
 
 ## Test
@@ -29,7 +28,7 @@ Those tests.
 
 ## Other options, and wrong guesses
 
-More blocks alone did not help: all 80 outran their lists in 2 runs. Alone, on a third of a core, all 36 blocks used the pool.
+More blocks alone did not help: all 80 outran their lists in 2 runs. A second reader took that change out of two tests, since it made them less strict. Alone, on a third of a core, all 36 blocks used the pool.
 
 ## Cost
 

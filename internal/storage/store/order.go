@@ -104,13 +104,20 @@ func (x *index) downtime(clock time.Duration) (total time.Duration) {
 	return total
 }
 
+func (x *index) downtimeOf(e *entry) time.Duration {
+	return e.Downtime + x.downtime(env.Never) - x.downtime(e.Saved)
+}
+
+// ageWithDowntime returns a block's age by the wall clock.
+func (x *index) ageWithDowntime(e *entry) time.Duration { return e.AgeAt(x.clock) + x.downtimeOf(e) }
+
 // Downtime returns the time since a held block was published that its Age leaves out: that for which this
 // store, or one that the block came through, was closed. Only wall clocks have measured it.
 func (s *Store) Downtime(h *block.Header) time.Duration {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if e := s.index.of(h.Producer).find(h); e != nil {
-		return e.Downtime + s.index.downtime(env.Never) - s.index.downtime(e.Saved)
+		return s.index.downtimeOf(e)
 	}
 	return 0
 }

@@ -29,6 +29,7 @@ type retention struct {
 	atPeers    map[ident.Key]PeersRange
 	astray     []string     // the consumers that were, at the last Prune
 	unverified []Unverified // likewise
+	doubtful   []ident.Key  // likewise: see awaitsPeers
 }
 
 // outdated returns the number up to which a producer's blocks may make room, though the store's clock, which stands
@@ -37,7 +38,7 @@ type retention struct {
 func (r *retention) outdated(h *history) (through uint64) {
 	peers := r.atPeers[h.beforeBase.Producer]
 	start := max(peers.First, peers.Start)
-	if start <= 1 || !r.space.short() && !h.greedy {
+	if start <= 1 || !r.pressed(h) {
 		return 0
 	}
 	total := r.index.downtime(env.Never)
@@ -55,10 +56,24 @@ func (r *retention) outdated(h *history) (through uint64) {
 	return through
 }
 
+// pressed reports whether a producer's outdated blocks are to make room.
+func (r *retention) pressed(h *history) bool { return r.space.short() || h.greedy }
+
+// awaitsPeers reports whether a producer's oldest block is past retention by the wall clock alone, and would make room if peers agreed.
+func (r *retention) awaitsPeers(h *history, released uint64) bool {
+	i := slices.IndexFunc(h.entries, func(e *entry) bool { return !r.staysAlone(e) })
+	if i < 0 || !r.pressed(h) {
+		return false
+	}
+	e := h.entries[i]
+	return e.Header.Seq <= released && r.young(e) && r.index.ageWithDowntime(e) >= r.window+r.grace
+}
+
 // dropExpired takes the lock for one producer at a time, so that no query waits for all.
 func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position) {
 	var (
 		unverified []Unverified
+		doubtful   []ident.Key
 		laggards   = map[string]bool{}
 		astray     = map[string]bool{}
 	)
@@ -80,6 +95,9 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 		if len(h.unverified) > 0 {
 			unverified = append(unverified, Unverified{h.beforeBase.Producer, h.unverified})
 		}
+		if r.awaitsPeers(h, released) {
+			doubtful = append(doubtful, h.beforeBase.Producer)
+		}
 		for name, a := range r.consumers.Set {
 			if released < expired && a.Released(h.beforeBase.Producer, r) < expired {
 				laggards[name], h.laggards = true, append(h.laggards, a.Seq(h.beforeBase.Producer))
@@ -95,7 +113,7 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 	mu.Lock()
 	defer mu.Unlock()
 	r.space.laggards = slices.Sorted(maps.Keys(laggards))
-	r.astray, r.unverified = slices.Sorted(maps.Keys(astray)), unverified
+	r.astray, r.unverified, r.doubtful = slices.Sorted(maps.Keys(astray)), unverified, doubtful
 	r.index.conflicts = slices.DeleteFunc(r.index.conflicts, func(c Conflict) bool {
 		return len(r.index.of(c.Producer).versions(c.Seq)) == 0
 	})

@@ -45,6 +45,7 @@ type Table struct {
 	compareAll   env.Time
 	claimsBy     logs.Slot[claimSet]
 	unlisted     unlisted
+	inquiries    inquiries
 	checkpointed bool // the operator has said where histories begin
 	heard        func(*logs.Log, *Row, wire.Head)
 }

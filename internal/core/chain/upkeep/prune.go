@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -24,24 +25,34 @@ func (kp *Keeper) pruning() func() error {
 
 // peersRanges returns, for each producer, how far most peers have come, and once the node is informed, where they begin.
 func (kp *Keeper) peersRanges(respondents heads.Respondents) map[ident.Key]store.PeersRange {
-	ranges, informed := map[ident.Key]store.PeersRange{}, kp.readiness.Informed()
-	for _, l := range kp.heads.Claimed() {
-		var held store.PeersRange
-		if most := kp.heads.Median(l, respondents); most != nil {
-			held.Last = most.Through
+	ranges := map[ident.Key]store.PeersRange{}
+	noteBeginnings := func(key ident.Key, told []wire.Head) {
+		most := respondents.Count/2 + 1
+		if !kp.readiness.Informed() || len(told) < most {
+			return
 		}
 		var bases, starts []uint64
+		for _, h := range told {
+			bases, starts = append(bases, h.Base), append(starts, h.Start)
+		}
+		slices.Sort(bases)
+		slices.Sort(starts)
+		ranges[key] = store.PeersRange{First: bases[len(bases)-most], Start: starts[len(starts)-most], Last: ranges[key].Last}
+	}
+	for _, l := range kp.heads.Claimed() {
+		if most := kp.heads.Median(l, respondents); most != nil {
+			ranges[l.Key] = store.PeersRange{Last: most.Through}
+		}
+		var told []wire.Head
 		for _, cl := range kp.heads.Claims(l) {
 			if respondents.Has(cl.Row) && cl.Base > 0 {
-				bases, starts = append(bases, cl.Base), append(starts, cl.Start)
+				told = append(told, cl.Head)
 			}
 		}
-		if most := respondents.Count/2 + 1; informed && len(bases) >= most {
-			slices.Sort(bases)
-			slices.Sort(starts)
-			held.First, held.Start = bases[len(bases)-most], starts[len(starts)-most]
-		}
-		ranges[l.Key] = held
+		noteBeginnings(l.Key, told)
+	}
+	for key, told := range kp.heads.Inquired(respondents) {
+		noteBeginnings(key, told)
 	}
 	return ranges
 }

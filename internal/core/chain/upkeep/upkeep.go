@@ -103,6 +103,7 @@ func (kp *Keeper) Run() {
 			kp.logs.RefreshChanged()
 			if prunes {
 				kp.askForUnverified()
+				kp.heads.Inquire(kp.node.Store.AwaitingPeers())
 			}
 			if err != nil {
 				kp.node.Env.Count("store_upkeep_failed")

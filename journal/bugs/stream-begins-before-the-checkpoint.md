@@ -15,9 +15,15 @@ But only an empty range told a checkpoint's skip from one on peers' word, and st
 ## Fix
 
 The skip keeps the checkpoint's number, and streams begin no lower. A later skip within the window inherits it, and one that outruns the checkpoint takes it from there.
-Such a reader still gets the fork's other version, as a sibling.
 
 **Test.** `TestAStreamBeginsAtTheCheckpointThoughAForkHasEarlierBlocksFetched`, also after a restart. The tester's script passes.
+
+## Siblings from before the checkpoint came unmarked
+
+A second tester (a model) found that such a reader still got the fork's other version, without `possible`, though its snapshot might have it.
+The node knows only its checkpoint's number and hash, so it cannot tell. The reader's position is now vague up to the checkpoint, and those siblings are marked.
+`TestAStreamThatBeginsAtTheCheckpointMarksASiblingFromBeforeIt` fails without that. A new sibling of such a number is marked too.
+The node forgets its checkpoint at a restart over an hour later. The siblings from before it then have under half an hour left, in which a reader that has yet to begin gets them unmarked.
 
 ## Cost
 

@@ -123,3 +123,19 @@ func TestAStreamBeginsAtTheCheckpointThoughAForkHasEarlierBlocksFetched(t *testi
 		n.restart(nil)
 	}
 }
+
+func TestAStreamThatBeginsAtTheCheckpointMarksASiblingFromBeforeIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	n, headers := w.nodes[5], w.history(1, 20, 100)
+	sibling := w.confirm(w.nodes[0].submit(chain.Request{Producer: headers[0].Producer, Seq: 10, Body: w.body(100), Replace: true}))
+	w.spread(sibling)
+	n.restartAt(memfs.New(), positionOf(headers[19]))
+	w.until(30*time.Second, "it has the fork", func() bool { return n.holds(headers[9:]...) && n.holds(sibling) })
+	w.ready(n)
+	_, got := w.origin(stream.FollowFromStart(n.Store))
+	got = slices.DeleteFunc(got, func(e stream.Event) bool { return !e.Kind.HasBlock() })
+	if len(got) != 1 || !got[0].Header.SameBlock(sibling) || !got[0].Possible {
+		t.Errorf("the stream hands over %+v", got)
+	}
+}

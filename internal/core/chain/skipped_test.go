@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -152,4 +154,22 @@ func TestASkipSaysWhetherItsBlocksHadExpired(t *testing.T) {
 	w.run(window + grace + time.Minute)
 	n.restart(nil)
 	want(w, n, true)
+}
+
+func TestACheckpointThatWasSetAsideSparesNoSkippedBlock(t *testing.T) {
+	t.Parallel()
+	for name, seq := range map[string]uint64{"above all blocks": 50, "with another hash": 6} {
+		t.Run(name, func(t *testing.T) {
+			w, n, missed := skippingWorld(t, 0)
+			w.seed = w.nodes[2]
+			n.restartAt(memfs.New(), store.Position{Producer: missed[0].Producer, Seq: seq, Hash: ident.Hash{1}})
+			w.ready(n)
+			w.isolate()
+			w.redial()
+			w.until(20*time.Second, "it has the blocks", func() bool { return n.holds(missed...) })
+			if origin, _ := w.origin(stream.FollowFromStart(n.Store)); len(origin) > 0 {
+				t.Errorf("a stream without a cursor begins after %v", origin.Positions())
+			}
+		})
+	}
 }

@@ -80,6 +80,13 @@ func (m Mark) Skip(last uint64) Mark {
 	return t.Mark()
 }
 
+// Vague returns the mark of a reader that may have had any version of the numbers up to one, as far as it has come.
+func (m Mark) Vague(seq uint64) Mark {
+	t := m.tree()
+	t.vague = max(t.vague, min(seq, t.Seq))
+	return t.Mark()
+}
+
 // Forgo returns the mark of a reader that accepts the loss of a sibling.
 // It is vague up to that number, since a cursor may give up what it has settled.
 func (m Mark) Forgo(seq uint64) Mark {

@@ -45,6 +45,13 @@ func (s *Store) Skips(now env.Time) (skips []Skip) {
 	return skips
 }
 
+// Checkpoint returns that of a producer's last skip, or zero.
+func (s *Store) Checkpoint(producer ident.Key) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.index.of(producer).skip.Checkpoint
+}
+
 // beginsBeforeSkip is beginsAfter, but takes in the skipped blocks that have been fetched since, and those before them, down to a checkpoint.
 func (h *history) beginsBeforeSkip() Position {
 	p := h.beginsAfter()

@@ -150,3 +150,20 @@ func TestAReturnersRestartHidesNoLiveBlockOfAnExpiredNumber(t *testing.T) {
 	r.drain(overdue(openAt(t, disk.Clone(), 24*time.Hour+time.Minute), r.place()))
 	r.want(other, 0)
 }
+
+func TestARestartKeepsAConsumersSiblingThatTheBaseHasMovedOver(t *testing.T) {
+	items, disk := signed(20), memfs.New()
+	s := openAt(t, disk, 0)
+	st.Save(t, s, time.Second, items[:13]...)
+	st.Must(t, s.Consumers.Create("app", reached(t, items[:13])))
+	st.Save(t, s, time.Second, signed(10, otherBytes(10, 10))[9])
+	st.Must(t, s.Prune(2*st.Retention))
+	st.Must(t, s.Close())
+	st.Must(t, openAt(t, disk, 24*time.Hour).BeginAfter(st.After(items[19])))
+	s = openAt(t, disk.Clone(), 25*time.Hour)
+	st.Must(t, s.Prune(time.Second))
+	expect(t, stream.Follow(s, reached(t, items[:13])), "conflict(a10) +a10'")
+	if ranges := s.Ranges(st.Alice); len(ranges) != 1 || ranges[0].First != 10 {
+		t.Errorf("the node has %v", ranges)
+	}
+}

@@ -7,13 +7,14 @@ import (
 )
 
 // Origin returns the cursor at which a node's history begins, once the node has settled that.
+// Its reader may have a snapshot of the checkpoint, which the node knows only by its number and hash.
 func Origin(s *store.Store) (c Cursor, settled bool) {
 	if s.Proposed() != nil || !s.Begun() {
 		return nil, false
 	}
 	marks := expected(s)
 	for _, p := range s.Beginning() {
-		marks.Advance(position.Begin(p, s.Network()))
+		marks.Advance(position.Begin(p, s.Network()).Vague(s.Checkpoint(p.Producer)))
 	}
 	return marks.Sorted(), true
 }

@@ -97,8 +97,8 @@ func (bs *Bases) noteSkip(l *logs.Log, last uint64) {
 	}
 	if earlier != nil && earlier.First <= earlier.Last {
 		first = earlier.First
-	} else if o.proposal != nil && !o.proposal.Stored {
-		first, checkpoint = max(first, o.proposal.Seq+1), o.proposal.Seq // the operator wants no earlier block
+	} else if p := o.proposal; p != nil && !p.Stored && p.Standing == Checking && p.Seq <= last {
+		first, checkpoint = max(first, p.Seq+1), p.Seq // it is outrun, and the operator wants no earlier block
 	}
 	bs.skips.add(store.Skip{
 		Producer: l.Key, First: first, Last: last, Deadline: bs.node.Now() + bs.node.Store.Window(),

@@ -1,0 +1,23 @@
+# A restart dropped a sibling that a consumer had not read
+
+**Found by** a tester (a model), on real processes, in 3 runs of 3. It came with `7116b983`.
+
+## How it showed
+
+A consumer had acknowledged blocks 1 to 13, and had yet to read a replacement of 10. Its node was down past the retention, and then moved its base on its peers' word. It still held the replacement.
+After one more restart that was gone, with only a `possible` conflict. On a full node, eight unread blocks beside the reader's branch went the same way.
+
+## Cause
+
+A start leaves out the expired blocks below the base that are still in a segment, if every consumer has passed their number. A number says nothing of the siblings that are owed.
+That was safe while only pruning dated a base, since pruning stops at what a consumer needs. But a base that moves over expired blocks has a date too, and drops nothing.
+
+## Fix
+
+Such a base already records the first number that a consumer needed. A start now leaves out only the blocks below that.
+
+**Test.** `TestARestartKeepsAConsumersSiblingThatTheBaseHasMovedOver`. Both of the tester's scripts pass. The fix costs nothing.
+
+## Not tried
+
+A backup of a running node can have a consumer from before it read a sibling, and heads from after that was pruned. By reading, the restored node leaves the sibling out. The application had acknowledged it.

@@ -60,6 +60,9 @@ func TestGossipsubOnLoopbackSatisfiesTheChecker(t *testing.T) {
 			r := &record.Record{Mode: record.Real, Strategy: gossipName, Scenario: s, Hosts: []record.Host{{}}}
 			members, nodes, started := make([]*member, len(p.Nodes)), make([]node, len(p.Nodes)), make(chan error)
 			common := clock.New(time.Now())
+			// Nodes dial in turn, once all listen. Of two that dial each other at once, one may never learn the other's topics.
+			dials := tuning.Dials
+			tuning.Dials = 0
 			for i := range members {
 				members[i] = &member{
 					setup: setup{contender{gossipName, &tuning}, s, i, addresses, t.TempDir()},
@@ -76,6 +79,12 @@ func TestGossipsubOnLoopbackSatisfiesTheChecker(t *testing.T) {
 			}
 			if err != nil {
 				t.Fatal(err)
+			}
+			tuning.Dials = dials
+			for i, m := range members {
+				if err := dial(ctx, nodes[i].(*gossipNode).host, m); err != nil {
+					t.Fatal(err)
+				}
 			}
 			producer := p.Slots[0].Producer
 			for _, topic := range nodes[producer].(*gossipNode).topics {

@@ -3,6 +3,7 @@ package cometbft
 import (
 	"testing"
 
+	consensuspb "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/larkcast/larkcast"
@@ -44,6 +45,12 @@ func (n *Node) Carriers() int {
 	n.peers.given.mu.Lock()
 	defer n.peers.given.mu.Unlock()
 	return len(n.peers.given.carriers)
+}
+
+// TakePassed gives the node a vote as a peer does that it has asked for it.
+func (n *Node) TakePassed(v *types.Vote) error {
+	n.askHeights()
+	return n.takePassed(&streamPeer{}, &consensuspb.Vote{Vote: v.ToProto()})
 }
 
 // Swap is a search in which a peer is swapped.

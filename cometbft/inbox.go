@@ -29,6 +29,7 @@ type inbox struct {
 	arrived chan func()
 
 	voters    map[larkcast.Key]*voter
+	early     []passedVote
 	proposals map[larkcast.Key][]*proposal // in the stream's order
 	offered   turn                         // the last for which consensus was given a proposal
 	shared    *types.PartSetHeader         // of that proposal, if it came in shares
@@ -239,7 +240,7 @@ func (in *inbox) loop(unsaved chan<- positions) error {
 			}
 		}
 		in.release(rs.Height)
-		if err := errors.Join(in.giveProposals(rs), in.giveVotes(rs)); err != nil {
+		if err := errors.Join(in.giveProposals(rs), in.giveVotes(rs), in.giveEarly(rs)); err != nil {
 			return err
 		}
 	}

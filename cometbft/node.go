@@ -72,6 +72,7 @@ type Node struct {
 	log       log.Logger
 	chain     chain
 	pool      *pool
+	inbox     *inbox
 	peers     *peers
 	metrics   *p2p.Metrics
 	databases []dbm.DB
@@ -219,6 +220,7 @@ func (n *Node) run(env *rpccore.Environment, in *inbox, limits *config.P2PConfig
 	if err := n.comet.Start(); err != nil {
 		return err
 	}
+	n.inbox = in
 	in.start(n.consensus)
 	n.spawn(n.keepUp)
 	n.spawn(n.takeTransactions)

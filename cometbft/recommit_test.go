@@ -32,29 +32,49 @@ func oneOfFour(t *testing.T, edits ...func(*embedded)) (*embedded, *cometbft.Nod
 	return e, node, env.ConsensusState.(*consensus.State)
 }
 
-// The others have gone on to round 1 before the last precommit of round 0 reached them.
-func TestANodeThatIsPulledOutOfItsCommitStillCommits(t *testing.T) {
-	e, node, state := oneOfFour(t)
-	s := state.GetState()
-	block, err := s.MakeBlock(1, types.Txs{[]byte("decided")}, &types.Commit{}, nil, e.nodes[1].Validator.Address)
+// signed returns a vote as one of the first validators casts it.
+func signed(t *testing.T, state *consensus.State, by *testnet.Node, vote types.Vote) *types.Vote {
+	var err error
+	vote.Timestamp, vote.ValidatorAddress = time.Now(), by.Validator.Address
+	vote.ValidatorIndex, _ = state.GetState().Validators.GetByAddress(by.Validator.Address)
+	vote.Signature, err = by.Validator.PrivKey.Sign(types.VoteSignBytes(testnet.ChainID, vote.ToProto()))
+	must(t, err)
+	return &vote
+}
+
+// decideFirst gives the node the others' votes for a first block, with one step for each round, and then the block, until it has committed that.
+func (e *embedded) decideFirst(node *cometbft.Node, state *consensus.State, steps ...typespb.SignedMsgType) {
+	t := e.t
+	block, err := state.GetState().MakeBlock(1, types.Txs{[]byte("decided")}, &types.Commit{}, nil, e.nodes[1].Validator.Address)
 	must(t, err)
 	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
 	must(t, err)
-	for round, step := range []typespb.SignedMsgType{typespb.PrecommitType, typespb.PrevoteType} {
+	for round, step := range steps {
 		for _, n := range e.nodes[1:] {
-			index, _ := s.Validators.GetByAddress(n.Validator.Address)
-			vote := &types.Vote{
-				Type: step, Height: 1, Round: int32(round), BlockID: types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()},
-				Timestamp: time.Now(), ValidatorAddress: n.Validator.Address, ValidatorIndex: index,
-			}
-			vote.Signature, err = n.Validator.PrivKey.Sign(types.VoteSignBytes(testnet.ChainID, vote.ToProto()))
-			must(t, err)
+			vote := signed(t, state, n, types.Vote{Type: step, Height: 1, Round: int32(round), BlockID: types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}})
 			must(t, cometbft.Take(node, e.ctx, &consensus.VoteMessage{Vote: vote}, "peer"))
 		}
 	}
 	nodetest.Until(t, "the block is committed", func() bool {
 		must(t, state.AddProposalBlockPart(1, 0, parts.GetPart(0), "peer"))
 		return node.Comet().BlockStore().Height() == 1
+	})
+}
+
+// The others have gone on to round 1 before the last precommit of round 0 reached them.
+func TestANodeThatIsPulledOutOfItsCommitStillCommits(t *testing.T) {
+	e, node, state := oneOfFour(t)
+	e.decideFirst(node, state, typespb.PrecommitType, typespb.PrevoteType)
+}
+
+func TestAPassedVoteThatOutrunsTheLastHeightsVotesCounts(t *testing.T) {
+	e, node, state := oneOfFour(t)
+	early := signed(t, state, e.nodes[3], types.Vote{Type: typespb.PrecommitType, Height: 2})
+	must(t, node.TakePassed(early))
+	e.decideFirst(node, state, typespb.PrecommitType)
+	nodetest.Until(t, "consensus has the vote", func() bool {
+		rs := state.GetRoundState()
+		return rs.Height == 2 && rs.Votes.Precommits(0).GetByIndex(early.ValidatorIndex) != nil
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/p2p/conn"
 	consensuspb "github.com/cometbft/cometbft/proto/tendermint/consensus"
@@ -92,9 +93,34 @@ func (n *Node) takePassed(from *streamPeer, raw *consensuspb.Vote) error {
 	if !n.unheard.Load().has(v) || n.comet.ConsensusReactor().WaitSync() {
 		return nil
 	}
-	// The votes that end this height may be ahead of it in the queue.
-	if rs := n.consensus.GetRoundState(); takesVote(rs, v) || v.Height == rs.Height+1 {
+	// The votes that end this height may be ahead of it in the queue of consensus, or still on their way by broadcast.
+	rs := n.consensus.GetRoundState()
+	early := v.Height == rs.Height+1
+	if early {
+		in := n.inbox
+		in.enqueue(func() { in.early, _ = push(in.early, passedVote{v, from.key}, maxEarlyVotes) })
+	}
+	if early || takesVote(rs, v) {
 		_, err = n.consensus.AddVote(v, sourceID(from.key))
 	}
+	return err
+}
+
+// maxEarlyVotes bounds the passed votes that wait for their height, from all peers together. The oldest gives way.
+const maxEarlyVotes = 256
+
+type passedVote struct {
+	*types.Vote
+	from larkcast.Key
+}
+
+// giveEarly gives consensus the passed votes that came before their height. It ignores those that it has.
+func (in *inbox) giveEarly(rs *cstypes.RoundState) (err error) {
+	in.early = slices.DeleteFunc(in.early, func(v passedVote) bool {
+		if err == nil && takesVote(rs, v.Vote) {
+			_, err = in.to.AddVote(v.Vote, sourceID(v.from))
+		}
+		return v.Height <= rs.Height
+	})
 	return err
 }

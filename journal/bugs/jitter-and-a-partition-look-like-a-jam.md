@@ -1,21 +1,44 @@
-# On links with jitter, a partition is taken for a jam
+# On links with a queue or jitter, a partition is taken for a jam
 
-**Found by** a tester (a model), on real nodes. **Open.** No release had it.
+**Found by** two testers (models), on real nodes. **Narrowed, and still open.** No release had it.
 
 ## How it showed
 
 Seven nodes had 0 to 30 ms of jitter on idle links. Two were parted for 20 s, and then delivered about 600 votes that were 9 to 20 s old, in 3 runs of 3. With 5 ms of jitter no vote was over 8 s old.
 
+It needs no jitter. Among 20 nodes with uplinks of 20 to 500 Mbit/s, partitions of about 10 s or more gave 200 to 2,200 deliveries over 9 s old, in 7 runs of 7. `f7e2ce67` held in one run.
+
 ## Cause
 
-Links count as [jammed](shared-links-collapse.md) if most polls go unanswered under any queueing delay. Jitter gives the delay, and the partition the silence. A jammed node is [owed old votes](old-votes-after-a-partition.md).
+Links count as [jammed](shared-links-collapse.md) if most polls go unanswered under any queueing delay. Jitter gives the delay, as does any block that met a queue in the last 20 s, and the partition gives the silence. A jammed node is [owed old votes](old-votes-after-a-partition.md).
 
 ## An attempt that failed
 
-[Counting a poll only if its peer is heard soon afterwards](../alternatives/jam-only-from-heard-peers.patch) passed the tester's script 3 times of 3.
-But seed 3 of `TestLinksThatJamJustAfterTheirNodesHaveJoinedLoseNoVotes` then lost 759 of 715,500 deliveries, and the test below still failed.
-An application can drop an old vote, and cannot get back a lost one, so the rule stays.
+[Counting a poll only if its peer is heard soon afterwards](../alternatives/jam-only-from-heard-peers.patch) passed the script with jitter 3 times of 3.
+But it finds a real jam later, and seed 3 of `TestLinksThatJamJustAfterTheirNodesHaveJoinedLoseNoVotes` then lost 759 of 715,500 deliveries.
 
-## Test
+## The partial fix
 
-`TestAPartitionUnderJitterBringsNoOldVotes` is expected to fail. It passes if unanswered polls are ignored.
+The jam is declared as early as before, and [refuted later](../../docs/protocol/votes.md#jammed-links) if the peers stay silent altogether. Old votes can come only when the partition heals, so there is time for that.
+The node then ceases to hold back, and is owed nothing for that jam. What it is owed for its start, for want of CPU or for a jam that delays have shown stays.
+
+| case | before | after |
+| --- | --- | --- |
+| 20 nodes, limited uplinks | 283 old deliveries, up to 19.8 s, in one run | none, in 2 runs |
+| the same with up to 6 ms of jitter and 1% loss | old votes in 5 runs of 5 | in 2 of 5, which shared their cores with other runs: 97 and 449 deliveries. The cause was not traced. |
+| two of seven nodes parted under 30 ms of jitter | old votes in 3 runs of 3 | in 2 of 2, and 3 of their 4 partitions |
+| `shared-links`, 400 nodes, a queue of 100 ms and 7,000 packets, seed 9101 | 99.9988% of the votes | the same, with the same number of datagrams |
+
+`TestAPartitionUnderJitterBringsNoOldVotes` fails without it. Its pings no longer cross the partition, as those of the test harness otherwise do.
+`TestOnlyPeersThatNearlyAllStaySilentRefuteAJam` and `TestARefutedJamLeavesWhatIsOwedForWantOfCPU` hold its limits. The tests of jams and shared links pass with `-long`.
+
+## Cost
+
+A node keeps each unanswered poll for 3 s more. A real jam that only losses show is missed while over three quarters of the unanswered polls go to dead peers, and for some seconds after that.
+
+## What is left
+
+- **Too few polls.** In a traced run of the seven nodes, about a dozen polls went unanswered, and none after the first seconds. That declared the jam and did not refute it.
+  A lower threshold than eight is left to try. It needs the tests of jams again: an application can drop an old vote, and cannot get back a lost one.
+- **Peers that are still heard**, as when one direction is cut. `TestAPartitionThatSomePacketsCrossBringsNoOldVotes` is expected to fail.
+- **Catch-up.** After a partition, a tester saw votes that were 9 to 10 s old come in one burst, 2 s after the heal. That fits a vote that is fetched at 8 s and then waits out a pause for blocks, which any lag sets off. This cause is inferred, and no fix was tried.

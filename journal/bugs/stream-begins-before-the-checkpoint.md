@@ -24,7 +24,8 @@ A second tester (a model) found that such a reader still got the fork's other ve
 The node knows only its checkpoint's number and hash, so it cannot tell. The reader's position is now vague up to the checkpoint, and those siblings are marked.
 `TestAStreamThatBeginsAtTheCheckpointMarksASiblingFromBeforeIt` fails without that. A new sibling of such a number is marked too.
 The node forgets its checkpoint at a restart over an hour later. The siblings from before it then have under half an hour left, in which a reader that has yet to begin gets them unmarked.
+That is by reading. One try in virtual time, with restarts after 65 minutes, found the blocks gone by then.
 
 ## Cost
 
-A skip in `heads.log` has one more field, which earlier releases ignore. A skip that they wrote lacks it, so a node that is upgraded within an hour of its checkpoint behaves as before.
+A skip in `heads.log` has one more field, which earlier releases ignore. A skip that they wrote lacks it, so a node that is upgraded within an hour of its checkpoint behaves as before. So does one that goes back and is upgraded again, as the second tester showed.

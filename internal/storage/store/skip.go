@@ -58,6 +58,5 @@ func (h *history) beginsBeforeSkip() Position {
 	if p.Seq == 0 || p.Seq != h.skip.Last || h.skip.First > h.skip.Last || h.skip.Checkpoint >= p.Seq || len(h.versions(p.Seq)) == 0 {
 		return p
 	}
-	first := h.versions(max(h.ranges[h.rangeFrom(p.Seq)].First, h.skip.Checkpoint+1))[0].Header
-	return Position{Producer: p.Producer, Seq: first.Seq - 1, Hash: first.Prev}
+	return h.beforeRunOf(p.Seq)
 }

@@ -174,3 +174,28 @@ func (w *world) expectNoneMissed() {
 		}
 	}
 }
+
+// The node had votes in a time of which its peers, which have restarted, know nothing. It is cut off while it passes that time again.
+func TestVotesThatAreLostAfterAStepAreToldThoughThePeersHaveRestarted(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "readers were told of only")
+	for _, by := range []time.Duration{16, 28, 50} {
+		w := newWorld(t, 4, 0)
+		n, voters := w.nodes[0], w.nodes[1:]
+		w.vote(voters, 10, time.Minute)
+		w.run(Window)
+		for _, v := range voters {
+			v.start()
+		}
+		w.run(time.Second)
+		w.setClocksBack(by * time.Second)
+		w.run(time.Second)
+		w.part(w.nodes[:1])
+		cast := w.vote(voters, 10, 24*time.Second)
+		w.part(nil)
+		w.run(by*time.Second + 2*countingTime)
+		if lost := n.lacks(cast); n.missed < lost {
+			t.Errorf("%d votes were lost, and readers were told of only %d", lost, n.missed)
+		}
+	}
+}

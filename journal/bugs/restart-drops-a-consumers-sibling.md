@@ -17,7 +17,9 @@ That was safe while only pruning dated a base, since pruning stops at what a con
 Such a base already records the first number that a consumer needed. A start now leaves out only the blocks below that.
 
 **Test.** `TestARestartKeepsAConsumersSiblingThatTheBaseHasMovedOver`. The tester's main script passes, and so does one that moves the base with a checkpoint.
-In the script of the full node all eight blocks now stay. Its reader gives up after 3 s of silence, and so misses three that are held back. A copy that waits 15 s gets them all. The fix costs nothing.
+In the script of the full node all eight blocks now stay. Its reader gives up after 3 s of silence, and so misses three that are held back. A copy that waits 15 s gets them all.
+
+**Cost.** A second tester saw blocks that a consumer had needed, and that were pruned since, come back at a restart. The next pruning removed them again.
 
 ## Not tried
 

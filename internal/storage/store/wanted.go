@@ -42,6 +42,7 @@ type Leases struct {
 // wakes them, and a lease lapses unless Want renews it.
 //
 // A producer's leases are a queue. The first has the search, until it lacks nothing or yields.
+// One that moves to a lower number has got what it queued for, and queues anew.
 type lease struct {
 	asker   Asker
 	seq     uint64        // its next block
@@ -212,6 +213,8 @@ func (h *history) goneFor(asker Asker, seq uint64) (last uint64, gone bool) {
 // setLease takes, renews or ends an asker's lease.
 func (x *index) setLease(h *history, asked lease, needed bool) {
 	switch i := slices.IndexFunc(h.leases, func(l lease) bool { return l.asker == asked.asker }); {
+	case i >= 0 && needed && asked.seq < h.leases[i].seq:
+		h.leases = append(slices.Delete(h.leases, i, i+1), asked)
 	case i >= 0 && needed:
 		h.leases[i] = asked
 	case i >= 0:

@@ -1,0 +1,16 @@
+# One stream walked down the chain below a checkpoint, and held up all replays
+
+**Found by** a tester, a model, in the clients' record under random faults, and then with no fault, on 12 nodes of 12. `f7e2ce67` has it too.
+
+**How it showed.** A node had begun at a checkpoint after block 86, and had an open stream. Block 56 was replaced. The stream then got 55, 54, 53 and so on, one a second, as `possible` siblings.
+A replay on that node got no block and no gap meanwhile.
+
+**Cause.** The node cannot prove that those blocks are the reader's own ancestors while it lacks 57 to 86, so the stream asks for each one's parent.
+Its lease was renewed in place, at the head of the producer's queue. So neither the replay had a turn, nor the search for 57 to 86 that ends the walk.
+
+**Fix.** A lease that moves to a lower number goes to the back of the queue.
+
+**Test.** `TestAnAskerThatWalksDownFromParentToParentTakesTurnsWithOthers` fails without it. In the tester's case all six replays are now whole.
+
+**Cost, and what is left.** A reader that follows a side branch downwards waits for the other streams' turns at each block.
+In the tester's case the open stream still got up to two earlier blocks, marked `possible`, before the proof came. The known issues list such repeats below a checkpoint.

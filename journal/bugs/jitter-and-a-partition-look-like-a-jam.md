@@ -1,6 +1,6 @@
 # On links with a queue or jitter, a partition is taken for a jam
 
-**Found by** two testers (models), on real nodes. **Narrowed, and still open.** No release had it.
+**Found by** two testers (models), on real nodes. **Open.** No release had it.
 
 ## How it showed
 
@@ -17,10 +17,9 @@ Links count as [jammed](shared-links-collapse.md) if most polls go unanswered un
 [Counting a poll only if its peer is heard soon afterwards](../alternatives/jam-only-from-heard-peers.patch) passed the script with jitter 3 times of 3.
 But it finds a real jam later, and seed 3 of `TestLinksThatJamJustAfterTheirNodesHaveJoinedLoseNoVotes` then lost 759 of 715,500 deliveries.
 
-## The partial fix
+## A second attempt, which was undone
 
-The jam is declared as early as before, and [refuted later](../../docs/protocol/votes.md#jammed-links) if the peers stay silent altogether. Old votes can come only when the partition heals, so there is time for that.
-The node then ceases to hold back, and is owed nothing for that jam. What it is owed for its start, for want of CPU or for a jam that delays have shown stays.
+In [this patch](../alternatives/refute-a-jam.patch) the jam is declared as early as before, and refuted later if the peers stay silent altogether. The node is then owed nothing for it.
 
 | case | before | after |
 | --- | --- | --- |
@@ -29,16 +28,18 @@ The node then ceases to hold back, and is owed nothing for that jam. What it is 
 | two of seven nodes parted under 30 ms of jitter | old votes in 3 runs of 3 | in 2 of 2, and 3 of their 4 partitions |
 | `shared-links`, 400 nodes, a queue of 100 ms and 7,000 packets, seed 9101 | 99.9988% of the votes | the same, with the same number of datagrams |
 
-`TestAPartitionUnderJitterBringsNoOldVotes` fails without it. Its pings no longer cross the partition, as those of the test harness otherwise do.
-`TestOnlyPeersThatNearlyAllStaySilentRefuteAJam` and `TestARefutedJamLeavesWhatIsOwedForWantOfCPU` hold its limits. The tests of jams and shared links pass with `-long`.
+In a traced run of the seven nodes, only about a dozen polls went unanswered. That declared the jam and did not refute it.
 
-## Cost
+A third tester then cut 6 of 20 real nodes off for 14 s, and jammed their shared links as the partition healed. Those nodes lost 62 to 153 votes in 7 runs of 7, and none in 6 runs without the patch.
+All were cast within 4.3 s of the heal. The evidence for a partition probably outlasted it, and hid the jam. With no jam, old votes still came in every run.
+The tester would have kept the patch, since those votes were not yet due. It was undone: an application can drop an old vote, and cannot get back a lost one.
 
-A node keeps each unanswered poll for 3 s more. A real jam that only losses show is missed while over three quarters of the unanswered polls go to dead peers, and for some seconds after that.
+Left to try: end that evidence once a silent peer is heard again, and refute with fewer polls.
 
-## What is left
+## Test
 
-- **Too few polls.** In a traced run of the seven nodes, about a dozen polls went unanswered, and none after the first seconds. That declared the jam and did not refute it.
-  A lower threshold than eight is left to try. It needs the tests of jams again: an application can drop an old vote, and cannot get back a lost one.
-- **Peers that are still heard**, as when one direction is cut. `TestAPartitionThatSomePacketsCrossBringsNoOldVotes` is expected to fail.
-- **Catch-up.** After a partition, a tester saw votes that were 9 to 10 s old come in one burst, 2 s after the heal. That fits a vote that is fetched at 8 s and then waits out a pause for blocks, which any lag sets off. This cause is inferred, and no fix was tried.
+`TestAPartitionUnderJitterBringsNoOldVotes` is expected to fail. It passes if unanswered polls are ignored.
+
+## Votes that are 10 s old
+
+After a partition, a tester saw votes that were 9 to 10 s old come in one burst, 2 s after the heal. That fits a vote that is fetched at 8 s and then waits out a pause for blocks, which any lag sets off. This cause is inferred, and no fix was tried.

@@ -54,5 +54,5 @@ Links that are slower than one copy of the votes must lose what was accepted bef
 ## Cost
 
 The scenario as written keeps all five promises at 2,000 nodes, on seeds 77001 to 77003. The blocks' p95 is 0.85 to 0.88 s, and the votes' 1.17, 1.34, 1.25 s. Other seeds had given 0.87 and 1.25 before.
-In a jam, votes take seconds, and [up to 20 s](old-votes-after-a-partition.md#what-must-stay). A partition on links that have a queue [looks like a jam](jitter-and-a-partition-look-like-a-jam.md) for some seconds, so the small side's polls find each other more slowly.
+In a jam, votes take seconds, and [up to 20 s](old-votes-after-a-partition.md#what-must-stay). A partition on links that have a queue looks like a jam, so the small side's polls find each other more slowly.
 After a failure of hundreds of peers, the last is evicted later.

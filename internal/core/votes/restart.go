@@ -14,15 +14,10 @@ import (
 
 // join extends the owed votes up to now while the links are jammed or the node is short of CPU, as when a whole machine starts or returns from a partition.
 // It is owed those that were in the window when that began. A node that is merely cut off, or unready, keeps to the window.
-// So what it is owed for a jam is withdrawn if that turns out to be a partition.
-func (w *window) join(ready bool, links *peer.NeighbourLag) {
+func (w *window) join(ready, jammed bool) {
 	ran, lag := w.env.Now()-w.started, w.env.Lag()
 	wasJoined := w.joined
-	if links.Parted() {
-		w.owedUntil = w.sureUntil
-	}
-	if w.joined = !links.Jammed() && (lag < busyLag || lag < rejoinLag && ready && wasJoined); w.joined {
-		w.sureUntil = w.owedUntil
+	if w.joined = !jammed && (lag < busyLag || lag < rejoinLag && ready && wasJoined); w.joined {
 		return
 	}
 	if first, end := w.owed(); wasJoined && first >= end {
@@ -31,9 +26,6 @@ func (w *window) join(ready bool, links *peer.NeighbourLag) {
 		w.owedFrom = max(w.owedFrom, ran-retention)
 	}
 	w.owedUntil = min(ran, w.owedFrom+longestJoin)
-	if lag >= busyLag || links.SurelyJammed() {
-		w.sureUntil = w.owedUntil
-	}
 }
 
 // owed returns the slots from first up to, but without, end that are owed and may still be kept. Later there are none.

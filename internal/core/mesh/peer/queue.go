@@ -29,9 +29,6 @@ const (
 	// The links are jammed from a delay of jammedQueue, or under any if jammedLoss of about the last jamSamples polls went unanswered.
 	// Less delays votes on links that have room. That lasts for jamTerm, in which the signs may be gone only because the node holds back.
 	jammedQueue, jammedLoss, jamSamples, jamTerm = 450 * time.Millisecond, 0.5, 8, 10 * time.Second
-	// Unanswered polls show a partition in place of a jam once jamSamples of their peers have stayed silent, and heardWeight more
-	// for each that was heard. Less takes a jam beside dead peers for a partition, and loses votes.
-	heardWeight = 3
 )
 
 // queueing is the delay in the network's queues, and the evidence for it.
@@ -47,11 +44,7 @@ type queueing struct {
 	knownUntil env.Time
 	// unanswered is the share of recent polls that had no answer in time, and slow that of the answers which were held up.
 	unanswered, slow float64
-	// The links are jammed until delayedUntil by their delay, and until lossyUntil by unanswered polls, which a partition causes too.
-	delayedUntil, lossyUntil env.Time
-	// silent is the evidence for a partition, as of judged.
-	silent int
-	judged env.Time
+	jammedUntil      env.Time
 }
 
 // probe is how a request fared while stamps showed a queue.
@@ -141,43 +134,9 @@ func (c *NeighbourLag) ObservePoll(answered bool) {
 	if q.unanswered -= q.unanswered / jamSamples; !answered {
 		q.unanswered += 1.0 / jamSamples
 	}
-	if c.Parted() {
-		q.unanswered = 0
+	if delay := c.QueueDelay(); delay >= jammedQueue || delay > 0 && q.unanswered > jammedLoss {
+		q.jammedUntil = c.env.Now() + jamTerm
 	}
-	if delay := c.QueueDelay(); delay >= jammedQueue {
-		q.delayedUntil = c.env.Now() + jamTerm
-	} else if delay > 0 && q.unanswered > jammedLoss {
-		q.lossyUntil = c.env.Now() + jamTerm
-	}
-}
-
-// ObserveUnanswered takes whether a peer was heard in the seconds after it left a poll unanswered. A jam lets some packets
-// through, and a partition none. It reports whether that has refuted a jam.
-func (c *NeighbourLag) ObserveUnanswered(heard bool) (refuted bool) {
-	q, now := &c.queueing, c.env.Now()
-	lossy := now < q.lossyUntil
-	if now-q.judged >= jamTerm {
-		q.silent = 0
-	}
-	if q.judged = now; heard {
-		q.silent -= heardWeight
-	} else {
-		q.silent++
-	}
-	least := 0
-	if lossy { // a jam that has let peers through takes longer to refute
-		least = -heardWeight * jamSamples
-	}
-	if q.silent = min(max(q.silent, least), 2*jamSamples); !c.Parted() {
-		return false
-	}
-	q.lossyUntil = 0
-	return lossy
-}
-
-// Parted reports whether the recent unanswered polls went to peers that are out of reach altogether.
-func (c *NeighbourLag) Parted() bool {
-	return c != nil && c.queueing.silent >= jamSamples && c.env.Now()-c.queueing.judged < jamTerm
 }
 
 // ObserveAnswer takes how long the answer to a poll took. Stamps may show a node little of a jam, and timeouts grow with it.
@@ -189,15 +148,10 @@ func (c *NeighbourLag) ObserveAnswer(from *Peer, took time.Duration) {
 		q.slow += 1.0 / jamSamples
 	}
 	if q.confirmed && now-q.shown < queueMemory && q.slow > jammedLoss/2 {
-		q.delayedUntil = now + jamTerm
+		q.jammedUntil = now + jamTerm
 	}
 }
 
 // Jammed reports whether the queues overflow, or are longer than waits allow for. Whatever is sent again then keeps them full.
 // See journal/bugs/shared-links-collapse.md.
-func (c *NeighbourLag) Jammed() bool {
-	return c.SurelyJammed() || c != nil && c.env.Now() < c.queueing.lossyUntil
-}
-
-// SurelyJammed reports a jam that delays show, and so cannot turn out to be a partition.
-func (c *NeighbourLag) SurelyJammed() bool { return c != nil && c.env.Now() < c.queueing.delayedUntil }
+func (c *NeighbourLag) Jammed() bool { return c != nil && c.env.Now() < c.queueing.jammedUntil }

@@ -47,39 +47,6 @@ func TestUnansweredPollsShowAJamOnlyUnderAQueueAndItEnds(t *testing.T) {
 	}
 }
 
-func TestOnlyPeersThatNearlyAllStaySilentRefuteAJam(t *testing.T) {
-	for name, c := range map[string]struct {
-		delay      time.Duration
-		heardOneIn int
-		jammed     bool
-	}{
-		"a partition":             {80 * time.Millisecond, 1000, false},
-		"a partition and loss":    {80 * time.Millisecond, 20, false},
-		"a jam beside dead peers": {80 * time.Millisecond, heardWeight + 1, true},
-		"a partition and a jam":   {jammedQueue, 1000, true},
-	} {
-		clock := envtest.NewClock(time.Hour)
-		neighbourLag := telling(clock, make([]time.Duration, 40)...)[0].NeighbourLag
-		neighbourLag.Ping = func(*Peer) {}
-		neighbourLag.ObserveQueue(c.delay)
-		for i := 1; i <= 50; i++ {
-			clock.Run(200 * time.Millisecond)
-			neighbourLag.ObservePoll(false)
-			neighbourLag.ObserveUnanswered(i%c.heardOneIn == 0)
-		}
-		if neighbourLag.Jammed() != c.jammed {
-			t.Errorf("%s: jammed is %v", name, !c.jammed)
-		}
-		for range jamSamples {
-			neighbourLag.ObserveUnanswered(true)
-			neighbourLag.ObservePoll(false)
-		}
-		if !neighbourLag.Jammed() {
-			t.Errorf("%s hides the jam that follows", name)
-		}
-	}
-}
-
 func TestSlowAnswersShowAJamThatStampsDoNot(t *testing.T) {
 	clock := envtest.NewClock(time.Hour)
 	p := telling(clock, make([]time.Duration, 40)...)[0]

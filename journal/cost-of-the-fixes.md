@@ -1,8 +1,25 @@
 # What the fixes since the sixth release cost
 
-Real processes on an otherwise idle virtual machine with 32 AMD EPYC cores, `f7e2ce67` and `1c845ba0` in turn, three times each:
+Real processes on an otherwise idle virtual machine with 32 AMD EPYC cores, `f7e2ce67` and `2e0f9ebd` in turn, three times each:
 
     larklab run scenarios/larkspur.toml --nodes 200 --seed 9201 --set warmup=6s --set duration=21s --set drain=4s
+
+| | `f7e2ce67` | `2e0f9ebd` |
+| --- | --- | --- |
+| Median, s | 0.450, 0.399, 0.421 | 0.440, 0.453, 0.484 |
+| p95, s | 0.528, 0.510, 0.487 | 0.514, 0.503, 0.582 |
+| Upload, block sizes | 1.29, 1.29, 1.30 | 1.36, 1.33, 1.40 |
+| Votes' p95, s | 0.476, 0.404, 0.432 | 0.472, 0.444, 0.452 |
+| CPU, ms a node and block | 94.5, 83.1, 84.7 | 89.3, 85.9, 94.0 |
+| Resident MB at p95 | 69, 68, 66 | 70, 69, 69 |
+| Wait for the host's processors, s | 18, 2, 3 | 14, 2, 27 |
+
+All six runs kept all five promises. By the medians, the median latency is 8% higher, the p95 1%, and upload and CPU 5%. Only upload is higher in every run than in any of the release's.
+The host took more processors from the new code's runs, which may explain a part.
+
+## Earlier builds
+
+Each was run in turn with `f7e2ce67`, in the same way.
 
 | | `f7e2ce67` | `1c845ba0` |
 | --- | --- | --- |
@@ -14,10 +31,6 @@ Real processes on an otherwise idle virtual machine with 32 AMD EPYC cores, `f7e
 | Resident MB at p95 | 69, 68, 67 | 70, 69, 70 |
 
 All six runs kept all five promises. By the medians, upload and the p95 are 2% higher, and CPU 1%. Only upload is higher in every run than in any of the release's.
-
-## Earlier builds
-
-Each was run in turn with `f7e2ce67`, in the same way.
 
 | | `f7e2ce67` | `2cb03755` | `f7e2ce67` | `079d1b1d` |
 | --- | --- | --- | --- | --- |

@@ -13,4 +13,6 @@ Its lease was renewed in place, at the head of the producer's queue. So neither 
 **Test.** `TestAnAskerThatWalksDownFromParentToParentTakesTurnsWithOthers` fails without it. In the tester's case all six replays are now whole.
 
 **Cost, and what is left.** A reader that follows a side branch downwards waits for the other streams' turns at each block.
+A second tester measured that beside a replay that kept asking for blocks that were gone. Twelve blocks took 22 to 25 s where they took 13, and 108 s behind a sentry where they took 14. With a dead peer too, only one came in 60 s.
+The replay's gap came after 3 s, where it took 35. The fix stays, since the old stall needed no gap and grew with the history.
 In the tester's case the open stream still got up to two earlier blocks, marked `possible`, before the proof came. The known issues list such repeats below a checkpoint.

@@ -32,3 +32,15 @@ Asking the contact that last *answered* should end 181003433. It would keep a no
 | 181200860v | 2 casts of 70 | A one-way partition leaves a voter with one peer that acknowledges, and that one is behind NAT. Its handoffs to the others go unanswered, so two casts wait 2 s for credit and are refused. The votes could not have spread, but with one confirmation the checker sees no cause. |
 
 **Test.** `TestFreshSchedulesWithCausesOfTheirOwnKeepEveryPromise`, with `-long`, is expected to fail. It has the seeds that are not marked as known, apart from the checker's error.
+
+## The sweep by kind
+
+| flags | first seed | schedules | a late block or confirmation | unready with nothing lacking | too much upload | refused casts | a wrong answer |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| none | 181000000 | 4,600 | 4 | 2 | 1 | 0 | 1 |
+| `-full-size` | 181100000 | 1,370 | 1 | 3 | 0 | 0 | 0 |
+| `-votes` | 181200000 | 900 | 0 | 1 | 0 | 1 | 1 |
+| `-addresses` | 181300000 | 180 | 0 | 0 | 0 | 0 | 0 |
+| `-hardship` | 181400000 | 180 | 0 | 0 | 0 | 0 | 0 |
+| `-streamed` | 181500000 | 180 | 0 | 0 | 2 | 0 | 0 |
+| `-mempool -full-size` | 181600000 | 90 | 0 | 0 | 0 | 0 | 0 |

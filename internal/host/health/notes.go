@@ -168,6 +168,8 @@ func peerNotes(s *overlay.Status) (notes []Note) {
 	}
 	note(len(s.Foreign) > 0, "wrong_network", "The nodes at %v belong to a network of another name, or run another "+
 		"protocol version. Compare the network file's name and the release with theirs.", s.Foreign)
+	note(len(s.Outdated) > 0, "outdated_peer", "The nodes at %v are refused, since their release is too old for this one. Upgrade a network "+
+		"through release %s: every node must run that before any runs this one.", s.Outdated, wire.OldestRelease)
 	note(s.Twin, "duplicate_key", "Another node is running with this node's key, and peers keep only one of the two. "+
 		"Stop one, or give it a data folder with a key of its own.")
 	note(len(s.Refusing) > 0, "sentry_refuses", "The sentries at %v do not list this node's key in private_peers.", s.Refusing)

@@ -17,6 +17,17 @@ type Abilities struct {
 // AbilitiesSize is the length of this release's Abilities, and the least of any release's.
 const AbilitiesSize = types/8 + 4
 
+// OldestRelease names the oldest release with which this one shares a network.
+const OldestRelease = "977975b4"
+
+// Oldest returns the Abilities of OldestRelease. A peer that lacks one gets no session, so nothing else checks for them.
+func Oldest() Abilities {
+	return Abilities{
+		Types:    [...]byte{0, 0, 0xff, 0x1f, 0x7f, 0, 0xff, 0x01, 0xff, 0x7f, 0xff, 0x03, 0x3f, 0, 0x07, 0x07},
+		Features: SaltedPrints,
+	}
+}
+
 // Own returns this release's Abilities.
 func Own() Abilities {
 	a := Abilities{Features: SaltedPrints}

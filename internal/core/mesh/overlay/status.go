@@ -31,6 +31,8 @@ type Status struct {
 	Twin bool
 	// Foreign is the bootstrap addresses that answer for another network or wire version.
 	Foreign []netip.AddrPort
+	// Outdated is the peers that were lately refused because their release is too old.
+	Outdated []netip.AddrPort
 	// Refusing is the sentries that answer, but do not list this node's key.
 	Refusing []netip.AddrPort
 }
@@ -43,6 +45,7 @@ func (o *Overlay) Status() Status {
 		Sessions: len(o.roster.items), Contacts: len(o.table.items), Punched: len(o.puncher.links),
 		Neighbors: len(o.Within(o.self.Subtree(o.Depth()))), Buckets: make([]int, o.Depth()),
 		Address: e.observed, Proxied: e.proxied, Twin: o.env.Now() < o.twin.until,
+		Outdated: o.transport.sessions.Outdated(),
 	}
 	if o.Reachable() && e.advertised.IsValid() {
 		s.Address = e.advertised

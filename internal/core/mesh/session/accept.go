@@ -137,6 +137,9 @@ func (l *Layer) onFinish(from netip.AddrPort, packet []byte) {
 		l.env.Count("drop_handshake_invalid")
 		return
 	}
+	if !l.supports(from, &abilities) {
+		return
+	}
 	if h.stranger {
 		l.visited(from, StrangerHello)
 	}

@@ -33,6 +33,8 @@ var (
 	ErrTwin    = errors.New("another node runs there with this node's key")
 	ErrForeign = errors.New("the node there is of another network or protocol version")
 	ErrRefused = errors.New("too many sessions, or the node there is banned")
+	// ErrOutdated says that the node there lacks an ability of wire.Oldest.
+	ErrOutdated = errors.New("the node there runs a release that is too old")
 	// ErrBusy is the ErrSilent of a node that has sent a Cookie, and so has more callers than it can answer.
 	ErrBusy = fmt.Errorf("%w but a cookie", ErrSilent)
 )
@@ -79,7 +81,6 @@ func (l *Layer) dial(addr netip.AddrPort, attempts int, public bool, done func(*
 		if public && l.isStrangerAt(addr) {
 			payload[0] = flagPublic
 		}
-		hello[helloFlags] = payload[0] // earlier releases read it here, where nothing authenticates it
 		d.hello = must(d.handshake.Write(hello, payload))
 		d.timer = l.env.NewTimer(func() { l.sendHello(d) })
 		l.dials[addr] = d
@@ -183,6 +184,9 @@ func (l *Layer) onWelcome(from netip.AddrPort, packet []byte) {
 			err = ErrSelf // this very layer answered
 		}
 		l.endDial(d, nil, err)
+		return
+	case !l.supports(from, &abilities):
+		l.endDial(d, nil, ErrOutdated)
 		return
 	}
 	if s := l.crossed(d.handshake.Remote(), from, true); s != nil {

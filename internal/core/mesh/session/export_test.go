@@ -1,5 +1,7 @@
 package session
 
+import "github.com/larkcast/larkcast/internal/proto/wire"
+
 const (
 	RekeyAfter  = rekeyAfter
 	MaxHalfOpen = maxHalfOpen
@@ -9,3 +11,5 @@ const (
 
 func (s *Session) SetCounter(n uint32) { s.current.counter = n }
 func (l *Layer) HalfOpen() int         { return len(l.acceptor.byIndex) }
+
+func (l *Layer) SetAbilities(a wire.Abilities) { l.abilities = a }

@@ -17,7 +17,7 @@ func TestOnlyAnAuthenticatedHelloShowsThatStrangersGetIn(t *testing.T) {
 		"a stranger's dial":             {connected: true, proven: true},
 		"a Hello with no Finish":        {unfinished: true},
 		"a punch":                       {punch: true, connected: true},
-		"a flag outside the transcript": {punch: true, forgedAt: outerFlags, connected: true}, // as earlier releases send it
+		"a flag outside the transcript": {punch: true, forgedAt: outerFlags, connected: true},
 		"a flag that is set on the way": {punch: true, forgedAt: innerFlags},
 	} {
 		t.Run(name, func(t *testing.T) {

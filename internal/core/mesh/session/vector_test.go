@@ -27,7 +27,7 @@ func TestTheDocumentedVector(t *testing.T) {
 	}
 	hello := newPacket(kindHello, 0xa, helloSize)[:helloNoise]
 	payload := make([]byte, helloPadding)
-	hello[helloFlags], payload[0] = flagPublic, flagPublic
+	payload[0] = flagPublic
 	abilities := (&wire.Abilities{Types: [16]byte{2: 0xff, 3: 0x0f}, Features: 1}).Append(nil)
 	packets := [][]byte{
 		pass(a, b, hello, payload)[:helloSize-helloPadding+1],

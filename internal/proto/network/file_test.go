@@ -137,7 +137,7 @@ func TestARetiredKeyTakesNoLongerForThoseBeforeIt(t *testing.T) {
 		for range 50 {
 			n.Retired = all
 			began := time.Now()
-			if err := n.retire(entry, map[ident.Key]bool{}); err != nil {
+			if err := n.retire(entry, retirements{}); err != nil {
 				t.Fatal(err)
 			}
 			best = min(best, time.Since(began))

@@ -12,6 +12,8 @@ const maxMembersJSON = 32 << 20
 
 var keyLists = strictjson.Entries(larkcast.MaxMembers, func(k larkcast.Key) bool { return k != larkcast.Key{} }, "to be a key")
 
+var retiredLists = strictjson.Entries(larkcast.MaxMembers, func(r larkcast.Retired) bool { return r.Key != larkcast.Key{} }, "a key")
+
 func (a api) members(w http.ResponseWriter, _ *http.Request) error {
 	return a.large.reply(w, membersAnswer, func() (any, error) { return a.node.Members(), nil })
 }
@@ -23,7 +25,7 @@ func (a api) setMembers(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var members larkcast.Members
-	if err := parseJSON(body, &members, keyLists); err != nil {
+	if err := parseJSON(body, &members, keyLists, retiredLists); err != nil {
 		return err
 	}
 	if members.Producers == nil || members.Voters == nil {

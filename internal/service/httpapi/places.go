@@ -29,7 +29,7 @@ func (p *places) take(node *larkcast.Node, positions int) (release func(), err e
 	unknown := int64(positions - freePositions)
 	if unknown > 0 {
 		members := node.Members()
-		unknown -= int64(len(members.Producers) + len(members.Former))
+		unknown -= int64(len(members.Producers) + len(members.Former) + len(members.Retired))
 	}
 	switch {
 	case unknown <= 0:

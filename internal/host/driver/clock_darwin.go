@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// uptime reads a monotonic clock that, unlike Go's, keeps running while macOS sleeps.
-func uptime() time.Duration {
+// Uptime reads a monotonic clock that, unlike Go's, keeps running while macOS sleeps.
+func Uptime() time.Duration {
 	var t unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &t) // cannot fail
 	return time.Duration(t.Nano())

@@ -11,7 +11,7 @@ import (
 func TestTheClockCountsASuspend(t *testing.T) {
 	const inside, year = "LARKCAST_TEST_SUSPENDED", 365 * 24 * time.Hour
 	if before, err := time.ParseDuration(os.Getenv(inside)); err == nil {
-		if passed := uptime() - before; passed < year {
+		if passed := Uptime() - before; passed < year {
 			t.Fatalf("%v passed in a suspend of a year", passed)
 		}
 		return
@@ -21,7 +21,7 @@ func TestTheClockCountsASuspend(t *testing.T) {
 		t.Skip("needs root and util-linux, for a time namespace:", err)
 	}
 	again := exec.CommandContext(t.Context(), "unshare", append(suspend, os.Args[0], "-test.run=^"+t.Name()+"$")...)
-	again.Env = append(os.Environ(), inside+"="+uptime().String())
+	again.Env = append(os.Environ(), inside+"="+Uptime().String())
 	if out, err := again.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}

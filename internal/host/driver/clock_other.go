@@ -6,5 +6,5 @@ import "time"
 
 var loaded = time.Now()
 
-// uptime reads Go's monotonic clock, which on Windows keeps running while the host sleeps.
-func uptime() time.Duration { return time.Since(loaded) }
+// Uptime reads Go's monotonic clock, which on Windows keeps running while the host sleeps.
+func Uptime() time.Duration { return time.Since(loaded) }

@@ -1,15 +1,24 @@
-// Package machine is what a node is built on: a UDP port, a disk and the protocol's core.
+// Package machine is what a node is built on: a UDP port, a clock, a disk and the protocol's core.
 package machine
 
 import (
+	"net/netip"
+	"time"
+
 	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/host/driver"
 	"github.com/larkcast/larkcast/internal/host/udp"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // Machine makes the parts of one node.
 type Machine interface {
 	Listen(address string, buffer int) (udp.Socket, error)
+	// SendAside sends one datagram from a new port of the address that the node listens on.
+	SendAside(listen netip.Addr, d wire.Datagram)
+	// Uptime reads a monotonic clock.
+	Uptime() time.Duration
 	OpenStore(store.FS, store.Options) (*store.Store, error)
 	NewCore(core.Config) *core.Node
 }
@@ -21,6 +30,12 @@ type Real struct{}
 func (Real) Listen(address string, buffer int) (udp.Socket, error) {
 	return udp.Listen(address, buffer)
 }
+
+// SendAside implements Machine.
+func (Real) SendAside(listen netip.Addr, d wire.Datagram) { udp.SendAside(listen, d) }
+
+// Uptime implements Machine.
+func (Real) Uptime() time.Duration { return driver.Uptime() }
 
 // OpenStore implements Machine.
 func (Real) OpenStore(disk store.FS, o store.Options) (*store.Store, error) {

@@ -22,6 +22,9 @@ const (
 // One that the kernel had chosen could go to any other process meanwhile.
 func Port(t testing.TB) int {
 	t.Helper()
+	if w := worldOf(t); w != nil {
+		return int(w.reserve(LotSize))
+	}
 	for _, lot := range rand.Perm(lots) {
 		guard := EndPort - (lot+1)*(LotSize+1)
 		claim, err := net.Listen("tcp", loopback(guard))

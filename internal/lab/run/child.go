@@ -14,6 +14,7 @@ import (
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/host/machine"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/lab/classic"
 	"github.com/larkcast/larkcast/internal/lab/clock"
@@ -32,6 +33,8 @@ const usageEvery = 250 * time.Millisecond
 
 // child is the lab's side of a node's process, and the machine that the node runs on.
 type child struct {
+	machine.Real
+
 	classic bool
 	clock   *clock.Clock
 	shaper  *shaper.Socket

@@ -1,0 +1,127 @@
+package nodetest
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/service/httpapi"
+)
+
+// Listen returns a listener on a TCP port of loopback, which is closed when the test ends. [Dial] reaches it.
+func Listen(t testing.TB) net.Listener {
+	t.Helper()
+	var (
+		l   net.Listener
+		err error
+	)
+	if w := worldOf(t); w != nil {
+		l, err = w.listen(w.newTCPAddr())
+	} else {
+		l, err = net.Listen("tcp", "127.0.0.1:0")
+	}
+	Must(t, err)
+	t.Cleanup(func() { l.Close() })
+	return l
+}
+
+// Dial connects to the address of a listener from [Listen].
+func Dial(t testing.TB, address string) (net.Conn, error) {
+	if w := worldOf(t); w != nil {
+		return w.dial(address)
+	}
+	return net.Dial("tcp", address)
+}
+
+// DialFolder connects to the socket in a data folder, on which [Member.Serve] listens.
+func DialFolder(t testing.TB, dir string) (net.Conn, error) {
+	if w := worldOf(t); w != nil {
+		return w.dial(dir)
+	}
+	return httpapi.DialUnix(t.Context(), dir)
+}
+
+func listenInFolder(t testing.TB, dir string) (net.Listener, error) {
+	if w := worldOf(t); w != nil {
+		return w.listen(&net.UnixAddr{Net: "unix", Name: dir})
+	}
+	return httpapi.ListenUnix(dir)
+}
+
+// Server is [httptest.NewServer] on a listener from [Listen]. Call it with its own Client. It is closed when the test ends.
+func Server(t testing.TB, h http.Handler) *httptest.Server {
+	t.Helper()
+	server := &httptest.Server{Listener: Listen(t), Config: &http.Server{Handler: h}}
+	server.Start()
+	t.Cleanup(server.Close)
+	server.Client().Transport.(*http.Transport).DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
+		return Dial(t, address)
+	}
+	return server
+}
+
+// backlog is how many connections can wait to be accepted, as in Linux.
+const backlog = 4096
+
+// listener is a listener in memory.
+type listener struct {
+	world   *world
+	addr    net.Addr
+	waiting chan net.Conn
+	close   sync.Once
+}
+
+func (w *world) newTCPAddr() net.Addr {
+	return net.TCPAddrFromAddrPort(netip.MustParseAddrPort(loopback(int(w.reserve(1)))))
+}
+
+func (w *world) listen(addr net.Addr) (net.Listener, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.listeners[addr.String()] != nil {
+		return nil, syscall.EADDRINUSE
+	}
+	l := &listener{world: w, addr: addr, waiting: make(chan net.Conn, backlog)}
+	w.listeners[addr.String()] = l
+	return l, nil
+}
+
+func (w *world) dial(address string) (net.Conn, error) {
+	from := w.newTCPAddr()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	l := w.listeners[address]
+	if l == nil || len(l.waiting) == backlog {
+		return nil, &net.OpError{Op: "dial", Net: "memory", Err: syscall.ECONNREFUSED}
+	}
+	near, far := newConns(from, l.addr)
+	l.waiting <- far
+	return near, nil
+}
+
+func (l *listener) Addr() net.Addr { return l.addr }
+
+func (l *listener) Accept() (net.Conn, error) {
+	if conn, open := <-l.waiting; open {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l *listener) Close() error {
+	l.close.Do(func() {
+		l.world.mu.Lock()
+		defer l.world.mu.Unlock()
+		delete(l.world.listeners, l.addr.String())
+		close(l.waiting)
+		for conn := range l.waiting {
+			conn.Close()
+		}
+	})
+	return nil
+}

@@ -16,44 +16,46 @@ func TestPlacesThatANodeGivesAfterEveryDiskIsLostFitWhateverTheProducerDoes(t *t
 	for name, next := range map[string]uint64{"it goes on": 3, "it begins again": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			members := nodetest.Running(t, 2)
-			producer, reader := members[0], members[1]
-			producer.MustPublish([]byte("one"))
-			producer.MustPublish([]byte("two"))
-			checkpoint, err := producer.Checkpoint()
-			must(t, err)
-			for _, m := range members {
-				must(t, m.Close())
-				must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, datadir.StoreDir)))
-			}
-			if reader.Config.Checkpoint = checkpoint; next > 1 {
-				producer.Config.Checkpoint = checkpoint
-			}
-			producer.Start()
-			places := placesOf(t, reader.Start())
-
-			must(t, reader.Close())
-			must(t, reader.Start().WaitReady(nodetest.Context(t)))
-			consumer, err := reader.Consumer("app")
-			must(t, err)
-			places["consumer"] = consumer.Cursor
-
-			must(t, producer.WaitReady(nodetest.Context(t)))
-			_, err = producer.PublishDraft(nodetest.Context(t), larkcast.Draft{Seq: next, Body: []byte("next")})
-			must(t, err)
-			var e larkcast.Event
-			for place, cursor := range places {
-				s, err := reader.Follow(cursor)
+			nodetest.Virtual(t, func(t *testing.T) {
+				members := nodetest.Running(t, 2)
+				producer, reader := members[0], members[1]
+				producer.MustPublish([]byte("one"))
+				producer.MustPublish([]byte("two"))
+				checkpoint, err := producer.Checkpoint()
 				must(t, err)
-				if e, err = s.Next(nodetest.Context(t)); err != nil || e.Kind != larkcast.EventBlock || e.Block.Seq != next {
-					t.Fatalf("after the %s come %+v and %v", place, e, err)
+				for _, m := range members {
+					must(t, m.Close())
+					must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, datadir.StoreDir)))
 				}
-			}
-			must(t, reader.Ack("app", e.Cursor))
-			must(t, reader.Ack("app", consumer.Cursor))
-			if consumer, err = reader.Consumer("app"); err != nil || consumer.Cursor != e.Cursor {
-				t.Errorf("the consumer is not at the block that it has acknowledged: %v", err)
-			}
+				if reader.Config.Checkpoint = checkpoint; next > 1 {
+					producer.Config.Checkpoint = checkpoint
+				}
+				producer.Start()
+				places := placesOf(t, reader.Start())
+
+				must(t, reader.Close())
+				must(t, reader.Start().WaitReady(nodetest.Context(t)))
+				consumer, err := reader.Consumer("app")
+				must(t, err)
+				places["consumer"] = consumer.Cursor
+
+				must(t, producer.WaitReady(nodetest.Context(t)))
+				_, err = producer.PublishDraft(nodetest.Context(t), larkcast.Draft{Seq: next, Body: []byte("next")})
+				must(t, err)
+				var e larkcast.Event
+				for place, cursor := range places {
+					s, err := reader.Follow(cursor)
+					must(t, err)
+					if e, err = s.Next(nodetest.Context(t)); err != nil || e.Kind != larkcast.EventBlock || e.Block.Seq != next {
+						t.Fatalf("after the %s come %+v and %v", place, e, err)
+					}
+				}
+				must(t, reader.Ack("app", e.Cursor))
+				must(t, reader.Ack("app", consumer.Cursor))
+				if consumer, err = reader.Consumer("app"); err != nil || consumer.Cursor != e.Cursor {
+					t.Errorf("the consumer is not at the block that it has acknowledged: %v", err)
+				}
+			})
 		})
 	}
 }
@@ -77,28 +79,30 @@ func placesOf(t *testing.T, m *nodetest.Member) map[string]larkcast.Cursor {
 // The block that bears a checkpoint out is saved a moment before the history's new beginning is.
 func TestAStreamThatOpensJustAfterTheFirstBlockSinceEveryDiskWasLostGetsNoGap(t *testing.T) {
 	t.Parallel()
-	members := nodetest.Running(t, 2)
-	producer, reader := members[0], members[1]
-	last := producer.MustPublish([]byte("one"))
-	checkpoint, err := producer.Checkpoint()
-	must(t, err)
-	for _, m := range members {
-		must(t, m.Close())
-		must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, datadir.StoreDir)))
-		m.Config.Checkpoint = checkpoint
-	}
-	producer.Start()
-	placesOf(t, reader.Start()) // waits until the search for a header has ended
-	must(t, producer.WaitReady(nodetest.Context(t)))
-	_, err = producer.Publish(nodetest.Context(t), 2, []byte("two"))
-	must(t, err)
+	nodetest.Virtual(t, func(t *testing.T) {
+		members := nodetest.Running(t, 2)
+		producer, reader := members[0], members[1]
+		last := producer.MustPublish([]byte("one"))
+		checkpoint, err := producer.Checkpoint()
+		must(t, err)
+		for _, m := range members {
+			must(t, m.Close())
+			must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, datadir.StoreDir)))
+			m.Config.Checkpoint = checkpoint
+		}
+		producer.Start()
+		placesOf(t, reader.Start()) // waits until the search for a header has ended
+		must(t, producer.WaitReady(nodetest.Context(t)))
+		_, err = producer.Publish(nodetest.Context(t), 2, []byte("two"))
+		must(t, err)
 
-	s, err := reader.Follow("")
-	must(t, err)
-	if start, err := s.Next(nodetest.Context(t)); err != nil || !slices.Contains(start.Positions, last) {
-		t.Errorf("the stream starts at %v: %v", start.Positions, err)
-	}
-	if e, err := s.Next(nodetest.Context(t)); err != nil || e.Block.Seq != 2 {
-		t.Errorf("then comes block %d: %v", e.Block.Seq, err)
-	}
+		s, err := reader.Follow("")
+		must(t, err)
+		if start, err := s.Next(nodetest.Context(t)); err != nil || !slices.Contains(start.Positions, last) {
+			t.Errorf("the stream starts at %v: %v", start.Positions, err)
+		}
+		if e, err := s.Next(nodetest.Context(t)); err != nil || e.Block.Seq != 2 {
+			t.Errorf("then comes block %d: %v", e.Block.Seq, err)
+		}
+	})
 }

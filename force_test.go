@@ -37,23 +37,25 @@ func (f gatedFile) Sync() error {
 
 func TestAForceThatFailedDoesNotTakeEffectLater(t *testing.T) {
 	t.Parallel()
-	m := nodetest.New(t, 1).Members[0]
-	shut, open := new(atomic.Bool), make(chan struct{})
-	m.Config.Bootstrap = []string{nodetest.Silent(t)}
-	m.WrapFS = func(disk store.FS) store.FS { return gated{disk, shut, open} }
-	m.Start()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.New(t, 1).Members[0]
+		shut, open := new(atomic.Bool), make(chan struct{})
+		m.Config.Bootstrap = []string{nodetest.Silent(t)}
+		m.WrapFS = func(disk store.FS) store.FS { return gated{disk, shut, open} }
+		m.Start()
 
-	shut.Store(true)
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	err := m.ForceReady(ended)
-	close(open)
-	wantError(t, err, context.Canceled)
+		shut.Store(true)
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		err := m.ForceReady(ended)
+		close(open)
+		wantError(t, err, context.Canceled)
 
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if err := m.WaitReady(ctx); !errors.Is(err, context.DeadlineExceeded) {
-		t.Fatalf("waiting for it to be ready gave %v", err)
-	}
-	must(t, m.ForceReady(nodetest.Context(t)))
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if err := m.WaitReady(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("waiting for it to be ready gave %v", err)
+		}
+		must(t, m.ForceReady(nodetest.Context(t)))
+	})
 }

@@ -54,94 +54,102 @@ func isSigned(err error) bool {
 
 func TestAGuardSignsANumberOnce(t *testing.T) {
 	t.Parallel()
-	_, path := newGuard(t, sharedPrivate)
-	for i, step := range []struct {
-		network string
-		header  block.Header
-		refused bool
-	}{
-		{"a", block.Header{Seq: 2}, false},
-		{"a", block.Header{Seq: 3, Label: strings.Repeat("x", block.MaxLabel)}, false},
-		{"a", block.Header{Seq: 2}, false},
-		{"a", block.Header{Seq: 3}, true},
-		{"a", block.Header{Seq: 2, Hash: ident.Hash{1}}, true},
-		{"a", block.Header{Seq: 1}, true},
-		{"b", block.Header{Seq: 1}, false},
-		{"a", block.Header{Seq: 1, Replaces: true}, false},
-		{"a", block.Header{Seq: 3}, true}, // a replacement does not lower the highest number
-		{"a", block.Header{Seq: 4, Replaces: true}, false},
-		{"a", block.Header{Seq: 4}, true},
-	} {
-		guard, err := larkcast.OpenGuard(path, sharedPrivate) // as after a crash
-		must(t, err)
-		err = signHeader(guard, step.network, step.header)
-		if isSigned(err) != step.refused || err != nil && !step.refused {
-			t.Fatalf("step %d: %v", i, err)
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, path := newGuard(t, sharedPrivate)
+		for i, step := range []struct {
+			network string
+			header  block.Header
+			refused bool
+		}{
+			{"a", block.Header{Seq: 2}, false},
+			{"a", block.Header{Seq: 3, Label: strings.Repeat("x", block.MaxLabel)}, false},
+			{"a", block.Header{Seq: 2}, false},
+			{"a", block.Header{Seq: 3}, true},
+			{"a", block.Header{Seq: 2, Hash: ident.Hash{1}}, true},
+			{"a", block.Header{Seq: 1}, true},
+			{"b", block.Header{Seq: 1}, false},
+			{"a", block.Header{Seq: 1, Replaces: true}, false},
+			{"a", block.Header{Seq: 3}, true}, // a replacement does not lower the highest number
+			{"a", block.Header{Seq: 4, Replaces: true}, false},
+			{"a", block.Header{Seq: 4}, true},
+		} {
+			guard, err := larkcast.OpenGuard(path, sharedPrivate) // as after a crash
+			must(t, err)
+			err = signHeader(guard, step.network, step.header)
+			if isSigned(err) != step.refused || err != nil && !step.refused {
+				t.Fatalf("step %d: %v", i, err)
+			}
 		}
-	}
+	})
 }
 
 func TestAGuardPassesVotesAndNoHeaderThatItCannotRead(t *testing.T) {
 	t.Parallel()
-	guard, path := newGuard(t, sharedPrivate)
-	whole := (&block.Header{Seq: 1, Label: "label"}).Signed("a")
-	for _, message := range [][]byte{(&block.Header{Seq: 1, Version: block.V1}).Signed("a"), whole[:20], whole[:len(whole)-1], append(whole, 0)} {
-		if _, err := guard.Sign(nil, message, crypto.Hash(0)); err == nil {
-			t.Errorf("it signed %q", message)
+	nodetest.Virtual(t, func(t *testing.T) {
+		guard, path := newGuard(t, sharedPrivate)
+		whole := (&block.Header{Seq: 1, Label: "label"}).Signed("a")
+		for _, message := range [][]byte{(&block.Header{Seq: 1, Version: block.V1}).Signed("a"), whole[:20], whole[:len(whole)-1], append(whole, 0)} {
+			if _, err := guard.Sign(nil, message, crypto.Hash(0)); err == nil {
+				t.Errorf("it signed %q", message)
+			}
 		}
-	}
-	must(t, os.Remove(path)) // a vote costs no look at the disk
-	_, err := guard.Sign(nil, (&wire.Vote{Data: whole}).AppendSigned(nil, wire.VoteDomain("a")), crypto.Hash(0))
-	must(t, err)
+		must(t, os.Remove(path)) // a vote costs no look at the disk
+		_, err := guard.Sign(nil, (&wire.Vote{Data: whole}).AppendSigned(nil, wire.VoteDomain("a")), crypto.Hash(0))
+		must(t, err)
+	})
 }
 
 func TestAGuardNeverStartsAfresh(t *testing.T) {
 	t.Parallel()
-	guard, path := newGuard(t, sharedPrivate)
-	must(t, signHeader(guard, "a", block.Header{Seq: 5}))
-	_, err := larkcast.CreateGuard(path, sharedPrivate)
-	wantError(t, err, fs.ErrExist)
-	_, err = larkcast.OpenGuard(path, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
-	wantError(t, err, larkcast.ErrInvalid)
+	nodetest.Virtual(t, func(t *testing.T) {
+		guard, path := newGuard(t, sharedPrivate)
+		must(t, signHeader(guard, "a", block.Header{Seq: 5}))
+		_, err := larkcast.CreateGuard(path, sharedPrivate)
+		wantError(t, err, fs.ErrExist)
+		_, err = larkcast.OpenGuard(path, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+		wantError(t, err, larkcast.ErrInvalid)
 
-	whole, err := os.ReadFile(path)
-	must(t, err)
-	for i := range whole {
-		flipped := bytes.Clone(whole)
-		flipped[i] ^= 1 << (i % 8)
-		for _, damaged := range [][]byte{flipped, whole[:i]} {
-			must(t, os.WriteFile(path, damaged, 0o600))
-			_, opening := larkcast.OpenGuard(path, sharedPrivate)
-			signing := signHeader(guard, "a", block.Header{Seq: 6})
-			left, _ := os.ReadFile(path)
-			if opening == nil || signing == nil || !bytes.Equal(left, damaged) {
-				t.Fatalf("with %q it said %v and %v, and left %q", damaged, opening, signing, left)
+		whole, err := os.ReadFile(path)
+		must(t, err)
+		for i := range whole {
+			flipped := bytes.Clone(whole)
+			flipped[i] ^= 1 << (i % 8)
+			for _, damaged := range [][]byte{flipped, whole[:i]} {
+				must(t, os.WriteFile(path, damaged, 0o600))
+				_, opening := larkcast.OpenGuard(path, sharedPrivate)
+				signing := signHeader(guard, "a", block.Header{Seq: 6})
+				left, _ := os.ReadFile(path)
+				if opening == nil || signing == nil || !bytes.Equal(left, damaged) {
+					t.Fatalf("with %q it said %v and %v, and left %q", damaged, opening, signing, left)
+				}
 			}
 		}
-	}
-	must(t, os.Remove(path))
-	wantError(t, signHeader(guard, "a", block.Header{Seq: 6}), fs.ErrNotExist)
-	_, err = larkcast.OpenGuard(path, sharedPrivate)
-	wantError(t, err, fs.ErrNotExist)
+		must(t, os.Remove(path))
+		wantError(t, signHeader(guard, "a", block.Header{Seq: 6}), fs.ErrNotExist)
+		_, err = larkcast.OpenGuard(path, sharedPrivate)
+		wantError(t, err, fs.ErrNotExist)
+	})
 }
 
 func TestASignerThatFailsOrHangsUsesNoNumber(t *testing.T) {
 	t.Parallel()
-	remote := gatedSigner{sharedPrivate, make(chan error)}
-	slow, path := newGuard(t, remote)
-	late := make(chan error)
-	go func() { late <- signHeader(slow, "a", block.Header{Seq: 1, Label: "failed"}) }()
-	remote.gate <- fs.ErrClosed
-	wantError(t, <-late, fs.ErrClosed)
+	nodetest.Virtual(t, func(t *testing.T) {
+		remote := gatedSigner{sharedPrivate, make(chan error)}
+		slow, path := newGuard(t, remote)
+		late := make(chan error)
+		go func() { late <- signHeader(slow, "a", block.Header{Seq: 1, Label: "failed"}) }()
+		remote.gate <- fs.ErrClosed
+		wantError(t, <-late, fs.ErrClosed)
 
-	go func() { late <- signHeader(slow, "a", block.Header{Seq: 1, Label: "late"}) }()
-	other, err := larkcast.OpenGuard(path, sharedPrivate)
-	must(t, err)
-	must(t, signHeader(other, "a", block.Header{Seq: 1}))
-	close(remote.gate)
-	if err := <-late; !isSigned(err) {
-		t.Fatal(err)
-	}
+		go func() { late <- signHeader(slow, "a", block.Header{Seq: 1, Label: "late"}) }()
+		other, err := larkcast.OpenGuard(path, sharedPrivate)
+		must(t, err)
+		must(t, signHeader(other, "a", block.Header{Seq: 1}))
+		close(remote.gate)
+		if err := <-late; !isSigned(err) {
+			t.Fatal(err)
+		}
+	})
 }
 
 // The test runs itself as the processes, each of which tries every number from two goroutines.
@@ -243,24 +251,26 @@ func (s lossy) Sign(random io.Reader, message []byte, opts crypto.SignerOpts) ([
 
 func TestASignatureThatWasNeverUsedDoesNotStopTheChain(t *testing.T) {
 	t.Parallel()
-	guard, _ := newGuard(t, sharedPrivate)
-	signer := lossy{guard, new(atomic.Bool)}
-	members := sharing(t, signer)
-	producer := members[2]
-	lose := func(body string) {
-		signer.lose.Store(true)
-		_, err := producer.PublishDraft(nodetest.Context(t), shared(larkcast.NextSeq, body))
-		wantError(t, err, larkcast.ErrSigner)
-	}
-	lose("one")
-	mustPublish(t, producer, shared(larkcast.NextSeq, "one"))
-	lose("never saved")
-	replaceAsTold(t, producer, shared(larkcast.NextSeq, "two"), 2)
-	mustPublish(t, producer, shared(larkcast.NextSeq, "three"))
-	stream := follow(t, members[0], "")
-	for i, body := range []string{"one", "two", "three"} {
-		expect(t, stream, uint64(i+1), []byte(body))
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		guard, _ := newGuard(t, sharedPrivate)
+		signer := lossy{guard, new(atomic.Bool)}
+		members := sharing(t, signer)
+		producer := members[2]
+		lose := func(body string) {
+			signer.lose.Store(true)
+			_, err := producer.PublishDraft(nodetest.Context(t), shared(larkcast.NextSeq, body))
+			wantError(t, err, larkcast.ErrSigner)
+		}
+		lose("one")
+		mustPublish(t, producer, shared(larkcast.NextSeq, "one"))
+		lose("never saved")
+		replaceAsTold(t, producer, shared(larkcast.NextSeq, "two"), 2)
+		mustPublish(t, producer, shared(larkcast.NextSeq, "three"))
+		stream := follow(t, members[0], "")
+		for i, body := range []string{"one", "two", "three"} {
+			expect(t, stream, uint64(i+1), []byte(body))
+		}
+	})
 }
 
 // failingDisk refuses to write while it is told to.
@@ -288,22 +298,24 @@ func (f failingFile) Write(p []byte) (int, error) {
 
 func TestASaveThatFailsDoesNotStopAGuardedChain(t *testing.T) {
 	t.Parallel()
-	guard, _ := newGuard(t, sharedPrivate)
-	producer, failing := sharing(t, guard)[2], new(atomic.Bool)
-	mustPublish(t, producer, shared(larkcast.NextSeq, "one"))
-	restart := func() {
-		failing.Store(false)
-		must(t, producer.Close())
-		must(t, producer.Start().WaitReady(nodetest.Context(t)))
-	}
-	producer.WrapFS = func(disk store.FS) store.FS { return failingDisk{disk, failing} }
-	restart()
-	failing.Store(true)
-	_, err := producer.PublishDraft(nodetest.Context(t), shared(larkcast.NextSeq, "never saved"))
-	wantError(t, err, syscall.EIO)
-	restart()
-	replaceAsTold(t, producer, shared(larkcast.NextSeq, "two"), 2)
-	mustPublish(t, producer, shared(3, "three"))
+	nodetest.Virtual(t, func(t *testing.T) {
+		guard, _ := newGuard(t, sharedPrivate)
+		producer, failing := sharing(t, guard)[2], new(atomic.Bool)
+		mustPublish(t, producer, shared(larkcast.NextSeq, "one"))
+		restart := func() {
+			failing.Store(false)
+			must(t, producer.Close())
+			must(t, producer.Start().WaitReady(nodetest.Context(t)))
+		}
+		producer.WrapFS = func(disk store.FS) store.FS { return failingDisk{disk, failing} }
+		restart()
+		failing.Store(true)
+		_, err := producer.PublishDraft(nodetest.Context(t), shared(larkcast.NextSeq, "never saved"))
+		wantError(t, err, syscall.EIO)
+		restart()
+		replaceAsTold(t, producer, shared(larkcast.NextSeq, "two"), 2)
+		mustPublish(t, producer, shared(3, "three"))
+	})
 }
 
 func TestAGuardedKeyRestoresALostBlock(t *testing.T) {
@@ -311,58 +323,62 @@ func TestAGuardedKeyRestoresALostBlock(t *testing.T) {
 	for _, label := range []string{"", "another label"} {
 		t.Run(label, func(t *testing.T) {
 			t.Parallel()
-			guard, _ := newGuard(t, sharedPrivate)
-			members := sharing(t, guard)
-			producer, lost := members[2], shared(1, string(nodetest.Random(10_000)))
-			mustPublish(t, producer, lost)
-			mustPublish(t, producer, shared(2, "two"))
-			for _, m := range members {
-				must(t, m.Close())
-			}
-			// Every copy of block 1 goes, with its header.
-			for _, m := range members {
-				files, err := filepath.Glob(filepath.Join(m.Config.DataDir, datadir.StoreDir, "*.seg"))
-				must(t, err)
-				for _, file := range files {
-					must(t, os.Remove(file))
-				}
-				m.Start()
-			}
-			for _, m := range members {
-				must(t, m.WaitReady(nodetest.Context(t)))
-			}
-			lost.Label = label
-			if label == "" {
+			nodetest.Virtual(t, func(t *testing.T) {
+				guard, _ := newGuard(t, sharedPrivate)
+				members := sharing(t, guard)
+				producer, lost := members[2], shared(1, string(nodetest.Random(10_000)))
 				mustPublish(t, producer, lost)
-			} else {
-				replaceAsTold(t, producer, lost, 1)
-			}
-			mustPublish(t, producer, shared(2, "two"))
-			mustPublish(t, producer, shared(3, "three"))
+				mustPublish(t, producer, shared(2, "two"))
+				for _, m := range members {
+					must(t, m.Close())
+				}
+				// Every copy of block 1 goes, with its header.
+				for _, m := range members {
+					files, err := filepath.Glob(filepath.Join(m.Config.DataDir, datadir.StoreDir, "*.seg"))
+					must(t, err)
+					for _, file := range files {
+						must(t, os.Remove(file))
+					}
+					m.Start()
+				}
+				for _, m := range members {
+					must(t, m.WaitReady(nodetest.Context(t)))
+				}
+				lost.Label = label
+				if label == "" {
+					mustPublish(t, producer, lost)
+				} else {
+					replaceAsTold(t, producer, lost, 1)
+				}
+				mustPublish(t, producer, shared(2, "two"))
+				mustPublish(t, producer, shared(3, "three"))
+			})
 		})
 	}
 }
 
 func TestGuardsTakeTurnsWhileTheirLockFileIsRemoved(t *testing.T) {
 	t.Parallel()
-	guard, path := newGuard(t, sharedPrivate)
-	for seq := uint64(1); seq <= 30; seq++ {
-		var (
-			signers sync.WaitGroup
-			signed  atomic.Int32
-		)
-		for i := range byte(8) {
-			signers.Go(func() {
-				os.Remove(path + ".lock")
-				if signHeader(guard, "a", block.Header{Seq: seq, Hash: ident.Hash{i}}) == nil {
-					signed.Add(1)
-				}
-			})
+	nodetest.Virtual(t, func(t *testing.T) {
+		guard, path := newGuard(t, sharedPrivate)
+		for seq := uint64(1); seq <= 30; seq++ {
+			var (
+				signers sync.WaitGroup
+				signed  atomic.Int32
+			)
+			for i := range byte(8) {
+				signers.Go(func() {
+					os.Remove(path + ".lock")
+					if signHeader(guard, "a", block.Header{Seq: seq, Hash: ident.Hash{i}}) == nil {
+						signed.Add(1)
+					}
+				})
+			}
+			if signers.Wait(); signed.Load() != 1 {
+				t.Fatalf("number %d was signed %d times", seq, signed.Load())
+			}
 		}
-		if signers.Wait(); signed.Load() != 1 {
-			t.Fatalf("number %d was signed %d times", seq, signed.Load())
-		}
-	}
+	})
 }
 
 // forger gives signatures that do not hold.
@@ -374,13 +390,15 @@ func (forger) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) {
 
 func TestAFalseSignatureUsesNoNumber(t *testing.T) {
 	t.Parallel()
-	guard, path := newGuard(t, forger{sharedPrivate})
-	if signHeader(guard, "test", block.Header{Seq: 1, Size: 1}) == nil {
-		t.Error("the guard returned a false signature")
-	}
-	guard, err := larkcast.OpenGuard(path, sharedPrivate)
-	must(t, err)
-	must(t, signHeader(guard, "test", block.Header{Seq: 1, Size: 2}))
+	nodetest.Virtual(t, func(t *testing.T) {
+		guard, path := newGuard(t, forger{sharedPrivate})
+		if signHeader(guard, "test", block.Header{Seq: 1, Size: 1}) == nil {
+			t.Error("the guard returned a false signature")
+		}
+		guard, err := larkcast.OpenGuard(path, sharedPrivate)
+		must(t, err)
+		must(t, signHeader(guard, "test", block.Header{Seq: 1, Size: 2}))
+	})
 }
 
 // rolledBack returns a guard that has signed the blocks 1 and 2, and whose record is from before the second.
@@ -403,32 +421,38 @@ func wantBlock2Refused(t *testing.T, guard *larkcast.Guard) {
 
 func TestAnOpenGuardMendsARecordThatIsRolledBack(t *testing.T) {
 	t.Parallel()
-	guard, path := rolledBack(t)
-	wantBlock2Refused(t, guard)
-	must(t, signHeader(guard, "a", block.Header{Seq: 2}))
-	guard, err := larkcast.OpenGuard(path, sharedPrivate)
-	must(t, err)
-	wantBlock2Refused(t, guard)
+	nodetest.Virtual(t, func(t *testing.T) {
+		guard, path := rolledBack(t)
+		wantBlock2Refused(t, guard)
+		must(t, signHeader(guard, "a", block.Header{Seq: 2}))
+		guard, err := larkcast.OpenGuard(path, sharedPrivate)
+		must(t, err)
+		wantBlock2Refused(t, guard)
+	})
 }
 
 func TestAGuardThatOpensARolledBackRecordSignsNoNumberAgain(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "another block 2 is not refused")
-	_, path := rolledBack(t)
-	guard, err := larkcast.OpenGuard(path, sharedPrivate)
-	must(t, err)
-	wantBlock2Refused(t, guard)
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, path := rolledBack(t)
+		guard, err := larkcast.OpenGuard(path, sharedPrivate)
+		must(t, err)
+		wantBlock2Refused(t, guard)
+	})
 }
 
 func TestAGuardRemembersWhatItHasReadOfAnothersSignatures(t *testing.T) {
 	t.Parallel()
-	primary, path := newGuard(t, sharedPrivate)
-	standby, err := larkcast.OpenGuard(path, sharedPrivate)
-	must(t, err)
-	backup, err := os.ReadFile(path)
-	must(t, err)
-	must(t, signHeader(primary, "a", block.Header{Seq: 2}))
-	wantBlock2Refused(t, standby)
-	must(t, os.WriteFile(path, backup, 0o600))
-	wantBlock2Refused(t, standby)
+	nodetest.Virtual(t, func(t *testing.T) {
+		primary, path := newGuard(t, sharedPrivate)
+		standby, err := larkcast.OpenGuard(path, sharedPrivate)
+		must(t, err)
+		backup, err := os.ReadFile(path)
+		must(t, err)
+		must(t, signHeader(primary, "a", block.Header{Seq: 2}))
+		wantBlock2Refused(t, standby)
+		must(t, os.WriteFile(path, backup, 0o600))
+		wantBlock2Refused(t, standby)
+	})
 }

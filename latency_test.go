@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -63,7 +62,7 @@ func awaitSaved(t *testing.T, api http.Handler, blocks uint64) larkcast.Status {
 }
 
 func TestTenLateBlocksShowInMetricsStatusAndLog(t *testing.T) {
-	// Not parallel: a wait for the processor would be another cause.
+	t.Parallel()
 	const blocks, delay = 10, 3 * time.Second
 	// Each case holds the blocks up until released is closed.
 	for cause, holdUp := range map[string]func(producer, receiver *nodetest.Member, released chan struct{}) (begin func()){
@@ -87,77 +86,78 @@ func TestTenLateBlocksShowInMetricsStatusAndLog(t *testing.T) {
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
-			if cause == "paused" && runtime.GOOS != "linux" {
-				t.Skip("only Linux tells how long a datagram has waited")
-			}
-			net, log, released := nodetest.New(t, 3), new(lateLog), make(chan struct{})
-			net.Network.Confirmations = 0 // so that a publish does not wait for the others
-			net.Write()
-			producer, receiver := net.Members[0], net.Members[2]
-			receiver.Config.Logger = slog.New(slog.NewTextHandler(log, nil))
-			begin := holdUp(producer, receiver, released)
-			net.StartAll()
-			api := receiver.Serve()
-			release := sync.OnceFunc(func() { close(released) })
-			t.Cleanup(release)
+			nodetest.Virtual(t, func(t *testing.T) {
+				net, log, released := nodetest.New(t, 3), new(lateLog), make(chan struct{})
+				net.Network.Confirmations = 0 // so that a publish does not wait for the others
+				net.Write()
+				producer, receiver := net.Members[0], net.Members[2]
+				receiver.Config.Logger = slog.New(slog.NewTextHandler(log, nil))
+				begin := holdUp(producer, receiver, released)
+				net.StartAll()
+				api := receiver.Serve()
+				release := sync.OnceFunc(func() { close(released) })
+				t.Cleanup(release)
 
-			begin()
-			began := time.Now()
-			for range blocks {
-				producer.MustPublish(nodetest.Random(20_000))
-			}
-			time.Sleep(delay)
-			producer.Muted.Store(false)
-			release()
-			status := awaitSaved(t, api, blocks)
-			longest := time.Since(began)
-
-			const slack = 0.25 // seconds, for the estimate of the time in transit
-			h := status.BlockLatency
-			mean := h.SumSeconds / blocks
-			if h.Count != blocks || mean < delay.Seconds()-slack || mean > longest.Seconds()+slack {
-				t.Errorf("the status has %d blocks of %.2f s on average, want %d of %v to %v", h.Count, mean, blocks, delay, longest)
-			}
-			if !slices.ContainsFunc(status.Notes, func(n larkcast.Note) bool { return n.Code == "late" }) {
-				t.Errorf("the notes are %v", status.Notes)
-			}
-			metrics := get(t, api, "/metrics")
-			for _, want := range []string{
-				`larkcast_block_latency_seconds_bucket{le="2.5"} 0`,
-				`larkcast_block_latency_seconds_count 10`,
-				fmt.Sprintf(`larkcast_late_blocks_total{cause=%q} 10`, cause),
-			} {
-				if !strings.Contains(metrics, want+"\n") {
-					t.Errorf("the metrics lack %s", want)
+				begin()
+				began := time.Now()
+				for range blocks {
+					producer.MustPublish(nodetest.Random(20_000))
 				}
-			}
-			must(t, receiver.Close()) // which waits for the log
-			lines := log.all()
-			if len(lines) != blocks || slices.ContainsFunc(lines, func(line string) bool { return !strings.Contains(line, " cause="+cause) }) {
-				t.Errorf("want a line with this cause for each block, got %q", lines)
-			}
+				time.Sleep(delay)
+				producer.Muted.Store(false)
+				release()
+				status := awaitSaved(t, api, blocks)
+				longest := time.Since(began)
+
+				const slack = 0.25 // seconds, for the estimate of the time in transit
+				h := status.BlockLatency
+				mean := h.SumSeconds / blocks
+				if h.Count != blocks || mean < delay.Seconds()-slack || mean > longest.Seconds()+slack {
+					t.Errorf("the status has %d blocks of %.2f s on average, want %d of %v to %v", h.Count, mean, blocks, delay, longest)
+				}
+				if !slices.ContainsFunc(status.Notes, func(n larkcast.Note) bool { return n.Code == "late" }) {
+					t.Errorf("the notes are %v", status.Notes)
+				}
+				metrics := get(t, api, "/metrics")
+				for _, want := range []string{
+					`larkcast_block_latency_seconds_bucket{le="2.5"} 0`,
+					`larkcast_block_latency_seconds_count 10`,
+					fmt.Sprintf(`larkcast_late_blocks_total{cause=%q} 10`, cause),
+				} {
+					if !strings.Contains(metrics, want+"\n") {
+						t.Errorf("the metrics lack %s", want)
+					}
+				}
+				must(t, receiver.Close()) // which waits for the log
+				lines := log.all()
+				if len(lines) != blocks || slices.ContainsFunc(lines, func(line string) bool { return !strings.Contains(line, " cause="+cause) }) {
+					t.Errorf("want a line with this cause for each block, got %q", lines)
+				}
+			})
 		})
 	}
 }
 
 func TestBlocksFromBeforeAStartAreNotTimed(t *testing.T) {
 	t.Parallel()
-	net := nodetest.New(t, 3)
-	net.Network.Confirmations = 1
-	net.Write()
-	producer, joiner := net.Members[0].Start(), net.Members[2]
-	net.Members[1].Start()
-	must(t, producer.WaitReady(nodetest.Context(t)))
-	for range 3 {
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 3)
+		net.Network.Confirmations = 1
+		net.Write()
+		producer, joiner := net.Members[0].Start(), net.Members[2]
+		net.Members[1].Start()
+		must(t, producer.WaitReady(nodetest.Context(t)))
+		for range 3 {
+			producer.MustPublish(nodetest.Random(20_000))
+		}
+		time.Sleep(500 * time.Millisecond) // more than an estimate is ever off on loopback
+		api := joiner.Start().Serve()
+		must(t, joiner.WaitReady(nodetest.Context(t)))
+		time.Sleep(500 * time.Millisecond)
 		producer.MustPublish(nodetest.Random(20_000))
-	}
-	time.Sleep(500 * time.Millisecond) // more than an estimate is ever off on loopback
-	api := joiner.Start().Serve()
-	must(t, joiner.WaitReady(nodetest.Context(t)))
-	time.Sleep(500 * time.Millisecond)
-	producer.MustPublish(nodetest.Random(20_000))
-	timed := awaitSaved(t, api, 4).BlockLatency.Count
-	if timed != 1 {
-		t.Errorf("%d blocks were timed, want only the last", timed)
-	}
+		timed := awaitSaved(t, api, 4).BlockLatency.Count
+		if timed != 1 {
+			t.Errorf("%d blocks were timed, want only the last", timed)
+		}
+	})
 }

@@ -19,69 +19,77 @@ func unspread(t *testing.T, m *nodetest.Member) uint64 {
 
 func TestTheNextRunCountsTheVotesThatNeverGotOut(t *testing.T) {
 	t.Parallel()
-	voter := nodetest.Running(t, 2)[0]
-	path := filepath.Join(voter.Config.DataDir, datadir.OwedFile)
-	voter.Muted.Store(true)
-	accepted, err := voter.VoteBatch([][]byte{{1}, {2}, {3}})
-	must(t, err)
-	awaitOwed(t, voter, accepted)
-	atCrash, err := os.ReadFile(path)
-	must(t, err)
-	must(t, voter.Close())
-	must(t, os.WriteFile(path, atCrash, 0o600))
-	if counted := unspread(t, voter.Start()); counted != uint64(accepted) {
-		t.Errorf("%d of %d lost votes are counted", counted, accepted)
-	}
-	must(t, voter.Close())
-	if counted := unspread(t, voter.Start()); counted > 0 {
-		t.Errorf("the run after that counts %d again", counted)
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		voter := nodetest.Running(t, 2)[0]
+		path := filepath.Join(voter.Config.DataDir, datadir.OwedFile)
+		voter.Muted.Store(true)
+		accepted, err := voter.VoteBatch([][]byte{{1}, {2}, {3}})
+		must(t, err)
+		awaitOwed(t, voter, accepted)
+		atCrash, err := os.ReadFile(path)
+		must(t, err)
+		must(t, voter.Close())
+		must(t, os.WriteFile(path, atCrash, 0o600))
+		if counted := unspread(t, voter.Start()); counted != uint64(accepted) {
+			t.Errorf("%d of %d lost votes are counted", counted, accepted)
+		}
+		must(t, voter.Close())
+		if counted := unspread(t, voter.Start()); counted > 0 {
+			t.Errorf("the run after that counts %d again", counted)
+		}
+	})
 }
 
 func TestVotesThatGotOutAreNotCountedByTheNextRun(t *testing.T) {
 	t.Parallel()
-	voter := nodetest.Running(t, 2)[0]
-	must(t, voter.Vote([]byte{1}))
-	awaitOwed(t, voter, 0)
-	must(t, voter.Vote([]byte{2}))
-	must(t, voter.Close())
-	if counted := unspread(t, voter.Start()); counted > 0 {
-		t.Errorf("%d votes are counted after a clean stop", counted)
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		voter := nodetest.Running(t, 2)[0]
+		must(t, voter.Vote([]byte{1}))
+		awaitOwed(t, voter, 0)
+		must(t, voter.Vote([]byte{2}))
+		must(t, voter.Close())
+		if counted := unspread(t, voter.Start()); counted > 0 {
+			t.Errorf("%d votes are counted after a clean stop", counted)
+		}
+	})
 }
 
 // A power loss leaves the synced mark, and can take the record.
 func TestOnlyAfterAnUncleanStopTheNumberOfOwedVotesIsUnknown(t *testing.T) {
 	t.Parallel()
-	voter := nodetest.Running(t, 1)[0]
-	dir := voter.Config.DataDir
-	for ctx := nodetest.Context(t); !datadir.WasRunning(dir); time.Sleep(time.Millisecond) {
-		must(t, ctx.Err())
-	}
-	must(t, voter.Close())
-	must(t, datadir.MarkRunning(dir))
-	for _, want := range []uint64{1, 0} {
-		status, err := voter.Start().Status()
-		must(t, err)
-		if got := status.Events["votes_owed_unknown"]; got != want {
-			t.Errorf("votes_owed_unknown is %d, want %d", got, want)
+	nodetest.Virtual(t, func(t *testing.T) {
+		voter := nodetest.Running(t, 1)[0]
+		dir := voter.Config.DataDir
+		for ctx := nodetest.Context(t); !datadir.WasRunning(dir); time.Sleep(time.Millisecond) {
+			must(t, ctx.Err())
 		}
 		must(t, voter.Close())
-	}
+		must(t, datadir.MarkRunning(dir))
+		for _, want := range []uint64{1, 0} {
+			status, err := voter.Start().Status()
+			must(t, err)
+			if got := status.Events["votes_owed_unknown"]; got != want {
+				t.Errorf("votes_owed_unknown is %d, want %d", got, want)
+			}
+			must(t, voter.Close())
+		}
+	})
 }
 
 func TestADamagedRecordOfOwedVotesStopsNothing(t *testing.T) {
 	t.Parallel()
-	m := nodetest.New(t, 1).Members[0]
-	must(t, datadir.SetOwed(m.Config.DataDir, 7))
-	path := filepath.Join(m.Config.DataDir, datadir.OwedFile)
-	text, err := os.ReadFile(path)
-	must(t, err)
-	text[0] = '1'
-	must(t, os.WriteFile(path, text, 0o600))
-	if counted := unspread(t, m.Start()); counted > 0 {
-		t.Errorf("%d votes are counted", counted)
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.New(t, 1).Members[0]
+		must(t, datadir.SetOwed(m.Config.DataDir, 7))
+		path := filepath.Join(m.Config.DataDir, datadir.OwedFile)
+		text, err := os.ReadFile(path)
+		must(t, err)
+		text[0] = '1'
+		must(t, os.WriteFile(path, text, 0o600))
+		if counted := unspread(t, m.Start()); counted > 0 {
+			t.Errorf("%d votes are counted", counted)
+		}
+	})
 }
 
 func awaitOwed(t *testing.T, m *nodetest.Member, votes int) {

@@ -59,43 +59,45 @@ func counterOf(t *testing.T, m *nodetest.Member, name string) uint64 {
 }
 
 func TestEveryNodeGetsBlocksWithKnownTransactionsWhateverItsPool(t *testing.T) {
-	// Not parallel: the lookups must outrun the push.
-	net, pool := nodetest.New(t, 5), mempool{}
-	var drafts []larkcast.Draft
-	for range 7 {
-		drafts = append(drafts, pool.draft())
-	}
-	warm, poisoned, hanging := net.Members[1], net.Members[2], net.Members[3]
-	warm.Config.Pool, poisoned.Config.Pool, hanging.Config.Pool = pool, poisonedPool{pool}, hangingPool{pool, t.Context().Done()}
-	var streams []*larkcast.BlockStream
-	for _, m := range net.StartAll() {
-		streams = append(streams, follow(t, m, ""))
-	}
-	// A block can outrun its list, so the blocks go on until each pool has been used.
-	counters := map[string]*nodetest.Member{"blocks_with_head_start": warm, "drop_wrong_known_bytes": poisoned, "drop_list_pool_busy": hanging}
-	zero, published := maps.Clone(counters), 0
-	defer func() { t.Logf("after %d blocks these are zero: %v", published, slices.Collect(maps.Keys(zero))) }()
-	nodetest.Until(t, "each pool has been used", func() bool {
-		if published == 10*len(drafts) {
-			t.Fatal("a pool is hardly ever used")
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		net, pool := nodetest.New(t, 5), mempool{}
+		var drafts []larkcast.Draft
+		for range 7 {
+			drafts = append(drafts, pool.draft())
 		}
-		d := drafts[published%len(drafts)]
-		d.Body = append(nodetest.Random(400), d.Body[400:]...) // no pool has the first transaction
-		_, err := net.Members[0].PublishDraft(nodetest.Context(t), d)
-		must(t, err)
-		published++
-		for _, blocks := range streams {
-			expect(t, blocks, uint64(published), d.Body)
+		warm, poisoned, hanging := net.Members[1], net.Members[2], net.Members[3]
+		warm.Config.Pool, poisoned.Config.Pool, hanging.Config.Pool = pool, poisonedPool{pool}, hangingPool{pool, t.Context().Done()}
+		var streams []*larkcast.BlockStream
+		for _, m := range net.StartAll() {
+			streams = append(streams, follow(t, m, ""))
 		}
-		maps.DeleteFunc(zero, func(name string, m *nodetest.Member) bool { return counterOf(t, m, name) > 0 })
-		return published >= len(drafts) && len(zero) == 0
+		// A block can outrun its list, so the blocks go on until each pool has been used.
+		counters := map[string]*nodetest.Member{"blocks_with_head_start": warm, "drop_wrong_known_bytes": poisoned, "drop_list_pool_busy": hanging}
+		zero, published := maps.Clone(counters), 0
+		defer func() { t.Logf("after %d blocks these are zero: %v", published, slices.Collect(maps.Keys(zero))) }()
+		nodetest.Until(t, "each pool has been used", func() bool {
+			if published == 10*len(drafts) {
+				t.Fatal("a pool is hardly ever used")
+			}
+			d := drafts[published%len(drafts)]
+			d.Body = append(nodetest.Random(400), d.Body[400:]...) // no pool has the first transaction
+			_, err := net.Members[0].PublishDraft(nodetest.Context(t), d)
+			must(t, err)
+			published++
+			for _, blocks := range streams {
+				expect(t, blocks, uint64(published), d.Body)
+			}
+			maps.DeleteFunc(zero, func(name string, m *nodetest.Member) bool { return counterOf(t, m, name) > 0 })
+			return published >= len(drafts) && len(zero) == 0
+		})
+		for name, m := range counters {
+			if n := counterOf(t, m, "drop_bad_encoding") + counterOf(t, m, "drop_forged_shred"); n > 0 {
+				t.Errorf("the node with %s has blamed others %d times", name, n)
+			}
+		}
+		must(t, hanging.Close())
 	})
-	for name, m := range counters {
-		if n := counterOf(t, m, "drop_bad_encoding") + counterOf(t, m, "drop_forged_shred"); n > 0 {
-			t.Errorf("the node with %s has blamed others %d times", name, n)
-		}
-	}
-	must(t, hanging.Close())
 }
 
 // headersOnly is a signer that signs nothing else.
@@ -125,37 +127,41 @@ func (s listFirst) Sign(random io.Reader, message []byte, opts crypto.SignerOpts
 
 func TestAGuardSignsAListAndASignerThatWillNotStillPublishes(t *testing.T) {
 	t.Parallel()
-	net := nodetest.New(t, 2)
-	listed, done := context.WithCancel(t.Context())
-	guard, err := larkcast.CreateGuard(filepath.Join(t.TempDir(), "guard"), listFirst{ed25519.NewKeyFromSeed(nodetest.Random(32)), listed, done})
-	must(t, err)
-	m := net.Members[0]
-	m.Config.SignHints = true
-	m.Config.Signers = []crypto.Signer{guard, headersOnly{ed25519.NewKeyFromSeed(nodetest.Random(32))}}
-	var keys []larkcast.Key
-	for _, s := range m.Config.Signers {
-		keys = append(keys, larkcast.Key(s.Public().(ed25519.PublicKey)))
-	}
-	net.Network.Producers = slices.SortedFunc(slices.Values(keys), ident.Key.Compare)
-	net.Write()
-	net.StartAll()
-	for _, key := range keys {
-		d := mempool{}.draft()
-		d.Producer = key
-		_, err := m.PublishDraft(nodetest.Context(t), d)
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 2)
+		listed, done := context.WithCancel(t.Context())
+		guard, err := larkcast.CreateGuard(filepath.Join(t.TempDir(), "guard"), listFirst{ed25519.NewKeyFromSeed(nodetest.Random(32)), listed, done})
 		must(t, err)
-	}
-	if listed, unsigned := counterOf(t, m, "lists_published"), counterOf(t, m, "drop_list_unsigned"); listed != 1 || unsigned != 1 {
-		t.Errorf("%d lists were published, and %d left out", listed, unsigned)
-	}
-	if counterOf(t, net.Members[1], "drop_bad_outline") > 0 {
-		t.Error("an outline's signature was false")
-	}
+		m := net.Members[0]
+		m.Config.SignHints = true
+		m.Config.Signers = []crypto.Signer{guard, headersOnly{ed25519.NewKeyFromSeed(nodetest.Random(32))}}
+		var keys []larkcast.Key
+		for _, s := range m.Config.Signers {
+			keys = append(keys, larkcast.Key(s.Public().(ed25519.PublicKey)))
+		}
+		net.Network.Producers = slices.SortedFunc(slices.Values(keys), ident.Key.Compare)
+		net.Write()
+		net.StartAll()
+		for _, key := range keys {
+			d := mempool{}.draft()
+			d.Producer = key
+			_, err := m.PublishDraft(nodetest.Context(t), d)
+			must(t, err)
+		}
+		if listed, unsigned := counterOf(t, m, "lists_published"), counterOf(t, m, "drop_list_unsigned"); listed != 1 || unsigned != 1 {
+			t.Errorf("%d lists were published, and %d left out", listed, unsigned)
+		}
+		if counterOf(t, net.Members[1], "drop_bad_outline") > 0 {
+			t.Error("an outline's signature was false")
+		}
+	})
 }
 
 func TestSpansOutsideTheBodyAreRefused(t *testing.T) {
 	t.Parallel()
-	m := nodetest.Running(t, 1)[0]
-	_, err := m.PublishDraft(t.Context(), larkcast.Draft{Body: []byte("block"), Known: []larkcast.Span{{Offset: 3, Length: 3}}})
-	wantError(t, err, larkcast.ErrInvalid)
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.Running(t, 1)[0]
+		_, err := m.PublishDraft(t.Context(), larkcast.Draft{Body: []byte("block"), Known: []larkcast.Span{{Offset: 3, Length: 3}}})
+		wantError(t, err, larkcast.ErrInvalid)
+	})
 }

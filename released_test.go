@@ -28,42 +28,44 @@ import (
 // two blocks. The key, the peers and the reserve of zeros are left out.
 func TestTheFolderAndCursorsOfTheFirstReleaseWork(t *testing.T) {
 	t.Parallel()
-	net := nodetest.New(t, 2)
-	old, joiner := net.Members[0], net.Members[1]
-	var keys []larkcast.Key
-	for i := range 2 {
-		private := ed25519.NewKeyFromSeed(append(make([]byte, ed25519.SeedSize-1), byte(i+1)))
-		if keys = append(keys, ident.KeyOf(private)); i == 0 {
-			old.Config.DataDir = filepath.Join(t.TempDir(), "old")
-			must(t, os.CopyFS(old.Config.DataDir, os.DirFS("testdata/released")))
-			must(t, datadir.WriteKey(old.Config.DataDir, private))
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 2)
+		old, joiner := net.Members[0], net.Members[1]
+		var keys []larkcast.Key
+		for i := range 2 {
+			private := ed25519.NewKeyFromSeed(append(make([]byte, ed25519.SeedSize-1), byte(i+1)))
+			if keys = append(keys, ident.KeyOf(private)); i == 0 {
+				old.Config.DataDir = filepath.Join(t.TempDir(), "old")
+				must(t, os.CopyFS(old.Config.DataDir, os.DirFS("testdata/released")))
+				must(t, datadir.WriteKey(old.Config.DataDir, private))
+			}
 		}
-	}
-	net.Network.Producers = slices.SortedFunc(slices.Values(keys), ident.Key.Compare)
-	net.Write()
-	net.StartAll()
+		net.Network.Producers = slices.SortedFunc(slices.Values(keys), ident.Key.Compare)
+		net.Write()
+		net.StartAll()
 
-	cursors := printedCursors(t, "testdata/released/followed.jsonl")
-	expectReleasedBlocks(t, old, cursors)
-	consumer, err := old.Consumer("app")
-	if must(t, err); consumer.Cursor != rewritten(t, cursors[2]) {
-		t.Errorf("the consumer is at %s", consumer.Cursor)
-	}
-
-	// The old headers reach a new node, and the chain goes on from them.
-	for i := range releasedBlocks {
-		b, err := joiner.Fetch(larkcast.BlockID{Producer: keys[i%2], Seq: uint64(i/2 + 1)})
-		if must(t, err); !bytes.Equal(b.Body, releasedBody(i)) {
-			t.Fatalf("the joiner has %.10q for %.2q", b.Body, releasedBody(i))
+		cursors := printedCursors(t, "testdata/released/followed.jsonl")
+		expectReleasedBlocks(t, old, cursors)
+		consumer, err := old.Consumer("app")
+		if must(t, err); consumer.Cursor != rewritten(t, cursors[2]) {
+			t.Errorf("the consumer is at %s", consumer.Cursor)
 		}
-	}
-	old.MustPublish([]byte("new"))
-	must(t, old.Ack("app", cursors[releasedBlocks]))
-	must(t, old.Close())
-	consumer, err = old.Start().Consumer("app")
-	must(t, err)
-	expectReleased(t, follow(t, old, consumer.Cursor), cursors[releasedBlocks], releasedBlocks, "new")
-	expectReleased(t, follow(t, joiner, cursors[releasedBlocks]), cursors[releasedBlocks], releasedBlocks, "new")
+
+		// The old headers reach a new node, and the chain goes on from them.
+		for i := range releasedBlocks {
+			b, err := joiner.Fetch(larkcast.BlockID{Producer: keys[i%2], Seq: uint64(i/2 + 1)})
+			if must(t, err); !bytes.Equal(b.Body, releasedBody(i)) {
+				t.Fatalf("the joiner has %.10q for %.2q", b.Body, releasedBody(i))
+			}
+		}
+		old.MustPublish([]byte("new"))
+		must(t, old.Ack("app", cursors[releasedBlocks]))
+		must(t, old.Close())
+		consumer, err = old.Start().Consumer("app")
+		must(t, err)
+		expectReleased(t, follow(t, old, consumer.Cursor), cursors[releasedBlocks], releasedBlocks, "new")
+		expectReleased(t, follow(t, joiner, cursors[releasedBlocks]), cursors[releasedBlocks], releasedBlocks, "new")
+	})
 }
 
 // secondRelease returns a member whose folder is a copy of testdata/released2. The second release's binary
@@ -83,36 +85,38 @@ func secondRelease(t *testing.T) *nodetest.Member {
 
 func TestTheFolderAndCursorsOfTheSecondReleaseWork(t *testing.T) {
 	t.Parallel()
-	m := secondRelease(t)
-	key := func(i byte) larkcast.Key {
-		return ident.KeyOf(ed25519.NewKeyFromSeed(append(make([]byte, ed25519.SeedSize-1), i)))
-	}
-	members := larkcast.Members{Producers: []larkcast.Key{key(1), key(2)}, Voters: []larkcast.Key{key(1)}, Former: []larkcast.Key{key(3)}}
-	cursors := printedCursors(t, "testdata/released2/followed.jsonl")
-	consumers := []larkcast.Consumer{{Name: "app", Cursor: rewritten(t, cursors[2])}, {Name: "idle", Cursor: cursors[0]}}
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := secondRelease(t)
+		key := func(i byte) larkcast.Key {
+			return ident.KeyOf(ed25519.NewKeyFromSeed(append(make([]byte, ed25519.SeedSize-1), i)))
+		}
+		members := larkcast.Members{Producers: []larkcast.Key{key(1), key(2)}, Voters: []larkcast.Key{key(1)}, Former: []larkcast.Key{key(3)}}
+		cursors := printedCursors(t, "testdata/released2/followed.jsonl")
+		consumers := []larkcast.Consumer{{Name: "app", Cursor: rewritten(t, cursors[2])}, {Name: "idle", Cursor: cursors[0]}}
 
-	for range 2 { // The first start adds checksums, and the second reads them.
-		var log strings.Builder
-		m.Config.Logger = slog.New(slog.NewTextHandler(&log, nil))
-		m.Start()
-		if m.Key() != key(1) || fmt.Sprint(m.Members()) != fmt.Sprint(members) || !slices.Equal(m.Consumers(), consumers) {
-			t.Fatal(m.Key(), m.Members(), m.Consumers())
-		}
-		expectReleasedBlocks(t, m, cursors)
-		must(t, m.Close())
-		if strings.Contains(log.String(), "damaged") {
-			t.Fatal(log.String())
-		}
-		peers, err := datadir.Peers(m.Config.DataDir)
-		must(t, err)
-		token, err := datadir.Token(m.Config.DataDir, m.Config.Logger)
-		must(t, err)
-		for _, address := range []string{"127.0.0.1:56699", "127.0.0.1:41814", "127.0.0.1:44363"} {
-			if !strings.Contains(fmt.Sprint(peers), address) || token != "2CY25D5EAW25VN4STB2BEPASVC" {
-				t.Fatal(peers, token)
+		for range 2 { // The first start adds checksums, and the second reads them.
+			var log strings.Builder
+			m.Config.Logger = slog.New(slog.NewTextHandler(&log, nil))
+			m.Start()
+			if m.Key() != key(1) || fmt.Sprint(m.Members()) != fmt.Sprint(members) || !slices.Equal(m.Consumers(), consumers) {
+				t.Fatal(m.Key(), m.Members(), m.Consumers())
+			}
+			expectReleasedBlocks(t, m, cursors)
+			must(t, m.Close())
+			if strings.Contains(log.String(), "damaged") {
+				t.Fatal(log.String())
+			}
+			peers, err := datadir.Peers(m.Config.DataDir)
+			must(t, err)
+			token, err := datadir.Token(m.Config.DataDir, m.Config.Logger)
+			must(t, err)
+			for _, address := range []string{"127.0.0.1:56699", "127.0.0.1:41814", "127.0.0.1:44363"} {
+				if !strings.Contains(fmt.Sprint(peers), address) || token != "2CY25D5EAW25VN4STB2BEPASVC" {
+					t.Fatal(peers, token)
+				}
 			}
 		}
-	}
+	})
 }
 
 // releasedBlocks is how many blocks each released folder holds.
@@ -252,42 +256,44 @@ func TestWhatEachReleaseStoredAcrossAForkResumesWhole(t *testing.T) {
 	for i, release := range releases {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
-			dir := filepath.Join("testdata/forked", release)
-			m := forkedRelay(t, dir)
-			lines := printedLines(t, filepath.Join(dir, "followed.jsonl"))
-			if i > 0 { // the first release had only cursors
-				lines = append(lines, printedLines(t, filepath.Join(dir, "positions.jsonl"))...)
-			}
-			for _, line := range lines {
-				if line.Cursor != "" && line.Cursor != larkcast.NoCursor {
-					expectTheRestOfTheFork(t, m, line.Cursor, line.taken)
+			nodetest.Virtual(t, func(t *testing.T) {
+				dir := filepath.Join("testdata/forked", release)
+				m := forkedRelay(t, dir)
+				lines := printedLines(t, filepath.Join(dir, "followed.jsonl"))
+				if i > 0 { // the first release had only cursors
+					lines = append(lines, printedLines(t, filepath.Join(dir, "positions.jsonl"))...)
 				}
-				if line.Event == larkcast.EventBlock {
-					line.Lineage = cmp.Or(line.Lineage, larkcast.UnknownLineage)
-					cursor, err := larkcast.CursorFrom(line.Position)
-					must(t, err)
-					expectTheRestOfTheFork(t, m, cursor, line.taken)
-				}
-			}
-			for _, name := range forkedConsumers {
-				lines := printedLines(t, filepath.Join(dir, name+".jsonl"))
-				taken := lines[len(lines)-1].taken
-				kept := keptFor(t, filepath.Join(dir, "node"), name)
-				for _, body := range forkedBodies {
-					if hash := sha256.Sum256([]byte(body)); !slices.Contains(slices.Concat(taken, kept), hash) {
-						t.Errorf("the consumer %s releases %s unread", name, body)
+				for _, line := range lines {
+					if line.Cursor != "" && line.Cursor != larkcast.NoCursor {
+						expectTheRestOfTheFork(t, m, line.Cursor, line.taken)
+					}
+					if line.Event == larkcast.EventBlock {
+						line.Lineage = cmp.Or(line.Lineage, larkcast.UnknownLineage)
+						cursor, err := larkcast.CursorFrom(line.Position)
+						must(t, err)
+						expectTheRestOfTheFork(t, m, cursor, line.taken)
 					}
 				}
-				consumer, err := m.Consumer(name)
-				must(t, err)
-				must(t, m.Ack(name, expectTheRestOfTheFork(t, m, consumer.Cursor, taken)))
-			}
-			must(t, m.Close())
-			for _, name := range forkedConsumers {
-				if kept := keptFor(t, m.Config.DataDir, name); len(kept) > 0 {
-					t.Errorf("the consumer %s has had everything, and keeps %d blocks", name, len(kept))
+				for _, name := range forkedConsumers {
+					lines := printedLines(t, filepath.Join(dir, name+".jsonl"))
+					taken := lines[len(lines)-1].taken
+					kept := keptFor(t, filepath.Join(dir, "node"), name)
+					for _, body := range forkedBodies {
+						if hash := sha256.Sum256([]byte(body)); !slices.Contains(slices.Concat(taken, kept), hash) {
+							t.Errorf("the consumer %s releases %s unread", name, body)
+						}
+					}
+					consumer, err := m.Consumer(name)
+					must(t, err)
+					must(t, m.Ack(name, expectTheRestOfTheFork(t, m, consumer.Cursor, taken)))
 				}
-			}
+				must(t, m.Close())
+				for _, name := range forkedConsumers {
+					if kept := keptFor(t, m.Config.DataDir, name); len(kept) > 0 {
+						t.Errorf("the consumer %s has had everything, and keeps %d blocks", name, len(kept))
+					}
+				}
+			})
 		})
 	}
 }

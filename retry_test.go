@@ -22,7 +22,6 @@ type unnumbered struct {
 }
 
 func newUnnumbered(t *testing.T) unnumbered {
-	t.Parallel()
 	members := nodetest.Running(t, 2)
 	return unnumbered{t, members[1], members[0]}
 }
@@ -69,80 +68,95 @@ func (u unnumbered) restart(change func(path string) error, names ...string) {
 }
 
 func TestOnlyASuccessFromThisProcessFreesTheSameBytes(t *testing.T) {
-	u := newUnnumbered(t)
-	u.gets(draftOf("empty"), 1)
-	u.gets(draftOf("empty"), 2)
-	for seq := uint64(3); seq <= 4; seq++ {
-		p, err := u.producer.Submit(t.Context(), larkcast.NextSeq, []byte("empty"))
-		if must(t, err); p.Seq != seq {
-			t.Fatalf("a submitted block is %d, want %d", p.Seq, seq)
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		u := newUnnumbered(t)
+		u.gets(draftOf("empty"), 1)
+		u.gets(draftOf("empty"), 2)
+		for seq := uint64(3); seq <= 4; seq++ {
+			p, err := u.producer.Submit(t.Context(), larkcast.NextSeq, []byte("empty"))
+			if must(t, err); p.Seq != seq {
+				t.Fatalf("a submitted block is %d, want %d", p.Seq, seq)
+			}
 		}
-	}
-	u.restart(nil)
-	u.isRefused(draftOf("empty"), 4, 5)
-	u.gets(draftOf("later"), 5)
-	u.isRefused(draftOf("empty"), 4, 6)
-	u.gets(larkcast.Draft{Body: []byte("empty"), RequestID: "new"}, 6)
+		u.restart(nil)
+		u.isRefused(draftOf("empty"), 4, 5)
+		u.gets(draftOf("later"), 5)
+		u.isRefused(draftOf("empty"), 4, 6)
+		u.gets(larkcast.Draft{Body: []byte("empty"), RequestID: "new"}, 6)
+	})
 }
 
 func TestASuccessThatMayGoUnheardFreesNoBytes(t *testing.T) {
-	u := newUnnumbered(t)
-	forwarded := func(body string) larkcast.Draft { return larkcast.Draft{Body: []byte(body), Retry: true} }
-	u.gets(forwarded("a client's"), 1)
-	u.isRefused(forwarded("a client's"), 1, 2)
-	u.isRefused(draftOf("a client's"), 1, 2)
-	u.gets(draftOf("its own"), 2)
-	u.isRefused(forwarded("its own"), 2, 3)
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		u := newUnnumbered(t)
+		forwarded := func(body string) larkcast.Draft { return larkcast.Draft{Body: []byte(body), Retry: true} }
+		u.gets(forwarded("a client's"), 1)
+		u.isRefused(forwarded("a client's"), 1, 2)
+		u.isRefused(draftOf("a client's"), 1, 2)
+		u.gets(draftOf("its own"), 2)
+		u.isRefused(forwarded("its own"), 2, 3)
+	})
 }
 
 func TestWhatMayBeARetryIsRefusedUntilItHasANumber(t *testing.T) {
-	u := newUnnumbered(t)
-	u.givesUp(draftOf("pay"))
-	u.givesUp(draftOf("tip"))
-	u.isRefused(draftOf("pay"), 1, 3)
-	u.gets(larkcast.Draft{Label: "another label", Body: []byte("pay")}, 3) // as if from another client
-	u.isRefused(draftOf("pay"), 1, 4)
-	u.restart(nil)
-	u.isRefused(draftOf("pay"), 1, 4)
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		u := newUnnumbered(t)
+		u.givesUp(draftOf("pay"))
+		u.givesUp(draftOf("tip"))
+		u.isRefused(draftOf("pay"), 1, 3)
+		u.gets(larkcast.Draft{Label: "another label", Body: []byte("pay")}, 3) // as if from another client
+		u.isRefused(draftOf("pay"), 1, 4)
+		u.restart(nil)
+		u.isRefused(draftOf("pay"), 1, 4)
 
-	u.gets(larkcast.Draft{Seq: 1, Body: []byte("pay")}, 1)
-	u.gets(draftOf("pay"), 4)
-	u.isRefused(draftOf("tip"), 2, 5)
-	u.gets(larkcast.Draft{Seq: 5, Body: []byte("tip")}, 5)
-	u.isRefused(draftOf("tip"), 2, 6) // the caller of block 2 has still had no success
+		u.gets(larkcast.Draft{Seq: 1, Body: []byte("pay")}, 1)
+		u.gets(draftOf("pay"), 4)
+		u.isRefused(draftOf("tip"), 2, 5)
+		u.gets(larkcast.Draft{Seq: 5, Body: []byte("tip")}, 5)
+		u.isRefused(draftOf("tip"), 2, 6) // the caller of block 2 has still had no success
+	})
 }
 
 func TestOfConcurrentCallsWithTheSameBytesOneMakesABlock(t *testing.T) {
-	u := newUnnumbered(t)
-	u.peer.Muted.Store(true)
-	const calls = 8
-	var refused atomic.Int32
-	var all sync.WaitGroup
-	for range calls {
-		all.Go(func() {
-			id, err := u.producer.PublishDraft(nodetest.Context(t), draftOf("pay"))
-			if errors.Is(err, larkcast.ErrAmbiguous) {
-				u.peer.Muted.Store(refused.Add(1) < calls-1)
-			} else if err != nil || id.Seq != 1 {
-				t.Errorf("block %d: %v", id.Seq, err)
-			}
-		})
-	}
-	all.Wait()
-	u.peer.Muted.Store(false)
-	u.gets(draftOf("pay"), 2)
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		u := newUnnumbered(t)
+		u.peer.Muted.Store(true)
+		const calls = 8
+		var refused atomic.Int32
+		var all sync.WaitGroup
+		for range calls {
+			all.Go(func() {
+				id, err := u.producer.PublishDraft(nodetest.Context(t), draftOf("pay"))
+				if errors.Is(err, larkcast.ErrAmbiguous) {
+					u.peer.Muted.Store(refused.Add(1) < calls-1)
+				} else if err != nil || id.Seq != 1 {
+					t.Errorf("block %d: %v", id.Seq, err)
+				}
+			})
+		}
+		all.Wait()
+		u.peer.Muted.Store(false)
+		u.gets(draftOf("pay"), 2)
+	})
 }
 
 func TestARequestIDStandsForOneBlock(t *testing.T) {
-	u := newUnnumbered(t)
-	mine := larkcast.Draft{Body: []byte("pay"), RequestID: "mine"}
-	other := larkcast.Draft{Body: []byte("pay"), RequestID: "other", Retry: true}
-	u.givesUp(mine)
-	u.gets(other, 2)
-	u.gets(mine, 1)
-	u.restart(nil)
-	u.gets(mine, 1)
-	u.gets(other, 2)
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		u := newUnnumbered(t)
+		mine := larkcast.Draft{Body: []byte("pay"), RequestID: "mine"}
+		other := larkcast.Draft{Body: []byte("pay"), RequestID: "other", Retry: true}
+		u.givesUp(mine)
+		u.gets(other, 2)
+		u.gets(mine, 1)
+		u.restart(nil)
+		u.gets(mine, 1)
+		u.gets(other, 2)
+	})
 }
 
 func TestLosingTheAnswersCausesOnlyRefusals(t *testing.T) {
@@ -159,71 +173,83 @@ func TestLosingTheAnswersCausesOnlyRefusals(t *testing.T) {
 		"damaged":   edit(func(text []byte) []byte { text[len(text)/2] ^= 1; return text }),
 	} {
 		t.Run(name, func(t *testing.T) {
-			u := newUnnumbered(t)
-			u.gets(larkcast.Draft{Body: []byte("one"), RequestID: "mine"}, 1)
-			u.givesUp(draftOf("two"))
-			u.givesUp(draftOf("three"))
-			u.restart(loss, datadir.AnswersFile)
-			fresh := larkcast.Draft{Body: []byte("fresh"), RequestID: "after the loss", Retry: true}
-			u.gets(fresh, 4)
-			u.isRefused(larkcast.Draft{Body: []byte("one"), RequestID: "mine", Retry: true}, 1, 5)
-			u.isRefused(draftOf("two"), 2, 5)
-			u.restart(nil)
-			u.gets(fresh, 4)
+			t.Parallel()
+			nodetest.Virtual(t, func(t *testing.T) {
+				u := newUnnumbered(t)
+				u.gets(larkcast.Draft{Body: []byte("one"), RequestID: "mine"}, 1)
+				u.givesUp(draftOf("two"))
+				u.givesUp(draftOf("three"))
+				u.restart(loss, datadir.AnswersFile)
+				fresh := larkcast.Draft{Body: []byte("fresh"), RequestID: "after the loss", Retry: true}
+				u.gets(fresh, 4)
+				u.isRefused(larkcast.Draft{Body: []byte("one"), RequestID: "mine", Retry: true}, 1, 5)
+				u.isRefused(draftOf("two"), 2, 5)
+				u.restart(nil)
+				u.gets(fresh, 4)
+			})
 		})
 	}
 }
 
 func TestAfterALostDiskOldBytesAreNeitherSwallowedNorRepeated(t *testing.T) {
-	u := newUnnumbered(t)
-	u.gets(larkcast.Draft{Body: []byte("tick"), RequestID: "mine"}, 1)
-	u.gets(draftOf("tock"), 2)
-	u.restart(os.RemoveAll, datadir.AnswersFile, datadir.StoreDir, datadir.PeersFile)
-	u.isRefused(draftOf("tick"), 1, 3)
-	u.gets(draftOf("fresh"), 3)
-	u.isRefused(larkcast.Draft{Body: []byte("tick"), RequestID: "mine", Retry: true}, 1, 4)
-	u.gets(larkcast.Draft{Body: []byte("tick"), RequestID: "new"}, 4)
-	u.isRefused(draftOf("tock"), 2, 5) // the loss may have cut off the last request
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		u := newUnnumbered(t)
+		u.gets(larkcast.Draft{Body: []byte("tick"), RequestID: "mine"}, 1)
+		u.gets(draftOf("tock"), 2)
+		u.restart(os.RemoveAll, datadir.AnswersFile, datadir.StoreDir, datadir.PeersFile)
+		u.isRefused(draftOf("tick"), 1, 3)
+		u.gets(draftOf("fresh"), 3)
+		u.isRefused(larkcast.Draft{Body: []byte("tick"), RequestID: "mine", Retry: true}, 1, 4)
+		u.gets(larkcast.Draft{Body: []byte("tick"), RequestID: "new"}, 4)
+		u.isRefused(draftOf("tock"), 2, 5) // the loss may have cut off the last request
+	})
 }
 
 func TestAfterALostDiskABareRetryMakesNoSecondBlock(t *testing.T) {
-	u := newUnnumbered(t)
-	u.gets(larkcast.Draft{Body: []byte("tick"), RequestID: "mine"}, 1)
-	u.gets(draftOf("tock"), 2)
-	u.restart(os.RemoveAll, datadir.AnswersFile, datadir.StoreDir, datadir.PeersFile)
-	u.gets(draftOf("fresh"), 3)
-	if id, err := u.producer.Publish(nodetest.Context(t), larkcast.NextSeq, []byte("tick")); err == nil {
-		t.Errorf("what may be a retry of block 1 has made a second block, %d", id.Seq)
-	}
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		u := newUnnumbered(t)
+		u.gets(larkcast.Draft{Body: []byte("tick"), RequestID: "mine"}, 1)
+		u.gets(draftOf("tock"), 2)
+		u.restart(os.RemoveAll, datadir.AnswersFile, datadir.StoreDir, datadir.PeersFile)
+		u.gets(draftOf("fresh"), 3)
+		if id, err := u.producer.Publish(nodetest.Context(t), larkcast.NextSeq, []byte("tick")); err == nil {
+			t.Errorf("what may be a retry of block 1 has made a second block, %d", id.Seq)
+		}
+	})
 }
 
 func TestAnswersDoNotOutliveTheirHistory(t *testing.T) {
-	u := newUnnumbered(t)
-	for seq := range uint64(5) {
-		u.gets(draftOf(fmt.Sprint("old", seq)), seq+1)
-	}
-	for _, m := range []*nodetest.Member{u.producer, u.peer} {
-		must(t, m.Close())
-		for _, name := range []string{datadir.StoreDir, datadir.PeersFile} {
-			must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, name)))
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		u := newUnnumbered(t)
+		for seq := range uint64(5) {
+			u.gets(draftOf(fmt.Sprint("old", seq)), seq+1)
 		}
-	}
-	u.peer.Start()
-	must(t, u.producer.Start().WaitReady(nodetest.Context(t)))
-	u.gets(draftOf("new"), 1)
-	must(t, u.peer.Close())
-	for _, body := range []string{"a", "b", "c"} {
-		_, err := u.producer.SubmitDraft(nodetest.Context(t), draftOf(body))
+		for _, m := range []*nodetest.Member{u.producer, u.peer} {
+			must(t, m.Close())
+			for _, name := range []string{datadir.StoreDir, datadir.PeersFile} {
+				must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, name)))
+			}
+		}
+		u.peer.Start()
+		must(t, u.producer.Start().WaitReady(nodetest.Context(t)))
+		u.gets(draftOf("new"), 1)
+		must(t, u.peer.Close())
+		for _, body := range []string{"a", "b", "c"} {
+			_, err := u.producer.SubmitDraft(nodetest.Context(t), draftOf(body))
+			must(t, err)
+		}
+		must(t, u.producer.Close())
+		u.producer.Start()
+		must(t, u.producer.ForceReady(nodetest.Context(t)))
+		_, err := u.producer.SubmitDraft(nodetest.Context(t), larkcast.Draft{Seq: 4, Body: []byte("c")})
 		must(t, err)
-	}
-	must(t, u.producer.Close())
-	u.producer.Start()
-	must(t, u.producer.ForceReady(nodetest.Context(t)))
-	_, err := u.producer.SubmitDraft(nodetest.Context(t), larkcast.Draft{Seq: 4, Body: []byte("c")})
-	must(t, err)
-	status, err := u.producer.Status()
-	must(t, err)
-	if status.Unconfirmed != 3 {
-		t.Errorf("%d blocks are unconfirmed, want 3", status.Unconfirmed)
-	}
+		status, err := u.producer.Status()
+		must(t, err)
+		if status.Unconfirmed != 3 {
+			t.Errorf("%d blocks are unconfirmed, want 3", status.Unconfirmed)
+		}
+	})
 }

@@ -14,12 +14,17 @@ import (
 
 func TestARequestThatFailedDoesNotTakeAStandbysBlock(t *testing.T) {
 	t.Parallel()
-	t.Run("its signer fails", func(t *testing.T) { retryBesideAStandby(t, false) })
-	t.Run("its node crashes", func(t *testing.T) { retryBesideAStandby(t, true) })
+	t.Run("its signer fails", func(t *testing.T) {
+		t.Parallel()
+		nodetest.Virtual(t, func(t *testing.T) { retryBesideAStandby(t, false) })
+	})
+	t.Run("its node crashes", func(t *testing.T) {
+		t.Parallel()
+		nodetest.Virtual(t, func(t *testing.T) { retryBesideAStandby(t, true) })
+	})
 }
 
 func retryBesideAStandby(t *testing.T, crashes bool) {
-	t.Parallel()
 	remote := gatedSigner{sharedPrivate, make(chan error)}
 	members := sharing(t, remote, sharedPrivate)
 	primary, standby := members[2], members[3]

@@ -83,7 +83,8 @@ func wantDialError(t *testing.T, from *nodetest.Member, to larkcast.Key, service
 }
 
 func TestAPeerConnIsANetConn(t *testing.T) {
-	// Not parallel: PingPong has a minute for its 1,000 messages.
+	t.Parallel()
+	// In real time: TestConn starts subtests.
 	m := twoPeers(t)
 	l, err := m[1].Listen("pipe")
 	nodetest.Must(t, err)
@@ -100,107 +101,115 @@ func TestAPeerConnIsANetConn(t *testing.T) {
 
 func TestADialSaysWhyItFails(t *testing.T) {
 	t.Parallel()
-	m := twoPeers(t)
-	a, b := m[0], m[1].Key()
-	wantDialError(t, a, b, "echo", larkcast.ErrNoService) // before its first Listen
-	l := offer(t, m[1], "echo", echo)
-	wantEcho(t, a, b)
-	wantDialError(t, a, b, "other", larkcast.ErrNoService)
-	wantDialError(t, m[1], a.Key(), "echo", larkcast.ErrNoService) // which has only dialed
-	wantDialError(t, a, larkcast.Key{1}, "echo", larkcast.ErrUnreachable)
-	wantDialError(t, a, a.Key(), "echo", larkcast.ErrInvalid)
-	for _, name := range []string{"", "-", "a/b", "a\n", strings.Repeat("a", 65)} {
-		wantDialError(t, a, b, name, larkcast.ErrInvalid)
-	}
-	if _, err := m[1].Listen("echo"); !errors.Is(err, larkcast.ErrInvalid) {
-		t.Errorf("a second listener gave %v", err)
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := twoPeers(t)
+		a, b := m[0], m[1].Key()
+		wantDialError(t, a, b, "echo", larkcast.ErrNoService) // before its first Listen
+		l := offer(t, m[1], "echo", echo)
+		wantEcho(t, a, b)
+		wantDialError(t, a, b, "other", larkcast.ErrNoService)
+		wantDialError(t, m[1], a.Key(), "echo", larkcast.ErrNoService) // which has only dialed
+		wantDialError(t, a, larkcast.Key{1}, "echo", larkcast.ErrUnreachable)
+		wantDialError(t, a, a.Key(), "echo", larkcast.ErrInvalid)
+		for _, name := range []string{"", "-", "a/b", "a\n", strings.Repeat("a", 65)} {
+			wantDialError(t, a, b, name, larkcast.ErrInvalid)
+		}
+		if _, err := m[1].Listen("echo"); !errors.Is(err, larkcast.ErrInvalid) {
+			t.Errorf("a second listener gave %v", err)
+		}
 
-	held := dialPeer(t, a, b, "echo")
-	roundTrip := func() error {
-		_, _ = held.Write([]byte("x"))
-		_, err := held.Read(make([]byte, 1))
-		return err
-	}
-	nodetest.Must(t, roundTrip())
-	nodetest.Must(t, l.Close())
-	wantDialError(t, a, b, "echo", larkcast.ErrNoService)
-	nodetest.Must(t, roundTrip())
+		held := dialPeer(t, a, b, "echo")
+		roundTrip := func() error {
+			_, _ = held.Write([]byte("x"))
+			_, err := held.Read(make([]byte, 1))
+			return err
+		}
+		nodetest.Must(t, roundTrip())
+		nodetest.Must(t, l.Close())
+		wantDialError(t, a, b, "echo", larkcast.ErrNoService)
+		nodetest.Must(t, roundTrip())
 
-	nodetest.Must(t, m[1].Ban(a.Key(), time.Minute))
-	if err := roundTrip(); !errors.Is(err, larkcast.ErrUnreachable) {
-		t.Errorf("a ban ended the stream with %v", err)
-	}
-	nodetest.Must(t, a.Close())
-	wantDialError(t, a, b, "echo", larkcast.ErrClosed)
+		nodetest.Must(t, m[1].Ban(a.Key(), time.Minute))
+		if err := roundTrip(); !errors.Is(err, larkcast.ErrUnreachable) {
+			t.Errorf("a ban ended the stream with %v", err)
+		}
+		nodetest.Must(t, a.Close())
+		wantDialError(t, a, b, "echo", larkcast.ErrClosed)
+	})
 }
 
 func TestAnAbortedStreamNeverEndsAsIfWhole(t *testing.T) {
 	t.Parallel()
-	m := twoPeers(t)
-	for service, cause := range map[string]error{"busy": larkcast.ErrPeerBusy, "broken": larkcast.ErrAborted} {
-		offer(t, m[1], service, func(c larkcast.PeerConn) {
-			_, _ = io.ReadAll(c)
-			_, _ = c.Write([]byte("half"))
-			c.Abort(cause)
-		})
-		c := dialPeer(t, m[0], m[1].Key(), service)
-		nodetest.Must(t, c.CloseWrite())
-		if _, err := io.ReadAll(c); !errors.Is(err, cause) {
-			t.Errorf("the stream ended with %v, want %v", err, cause)
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := twoPeers(t)
+		for service, cause := range map[string]error{"busy": larkcast.ErrPeerBusy, "broken": larkcast.ErrAborted} {
+			offer(t, m[1], service, func(c larkcast.PeerConn) {
+				_, _ = io.ReadAll(c)
+				_, _ = c.Write([]byte("half"))
+				c.Abort(cause)
+			})
+			c := dialPeer(t, m[0], m[1].Key(), service)
+			nodetest.Must(t, c.CloseWrite())
+			if _, err := io.ReadAll(c); !errors.Is(err, cause) {
+				t.Errorf("the stream ended with %v, want %v", err, cause)
+			}
 		}
-	}
+	})
 }
 
 func TestStreamsThatWaitForTheirReaderHoldUpNoOther(t *testing.T) {
 	t.Parallel()
-	m := twoPeers(t)
-	offer(t, m[1], "echo", echo)
-	l, err := m[1].Listen("slow")
-	nodetest.Must(t, err)
-	first := dialPeer(t, m[0], m[1].Key(), "slow")
-	for range 15 {
-		c := dialPeer(t, m[0], m[1].Key(), "slow")
-		nodetest.Must(t, c.SetWriteDeadline(time.Now().Add(30*time.Millisecond)))
-		if n, _ := c.Write(make([]byte, 1<<20)); n > 16<<10 {
-			t.Errorf("a stream that nobody reads took %d bytes", n)
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := twoPeers(t)
+		offer(t, m[1], "echo", echo)
+		l, err := m[1].Listen("slow")
+		nodetest.Must(t, err)
+		first := dialPeer(t, m[0], m[1].Key(), "slow")
+		for range 15 {
+			c := dialPeer(t, m[0], m[1].Key(), "slow")
+			nodetest.Must(t, c.SetWriteDeadline(time.Now().Add(30*time.Millisecond)))
+			if n, _ := c.Write(make([]byte, 1<<20)); n > 16<<10 {
+				t.Errorf("a stream that nobody reads took %d bytes", n)
+			}
 		}
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-	defer cancel()
-	if _, err := m[0].Dial(ctx, m[1].Key(), "slow"); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("a 17th stream gave %v", err)
-	}
-	wantEcho(t, m[0], m[1].Key())
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		if _, err := m[0].Dial(ctx, m[1].Key(), "slow"); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("a 17th stream gave %v", err)
+		}
+		wantEcho(t, m[0], m[1].Key())
 
-	sent := nodetest.Random(1 << 20)
-	go func() {
-		_, _ = first.Write(sent)
-		first.Close()
-	}()
-	c, err := l.Accept()
-	nodetest.Must(t, err)
-	nodetest.Must(t, c.SetDeadline(time.Now().Add(20*time.Second)))
-	if got, err := io.ReadAll(c); err != nil || !bytes.Equal(got, sent) {
-		t.Errorf("the first stream brought %d bytes: %v", len(got), err)
-	}
+		sent := nodetest.Random(1 << 20)
+		go func() {
+			_, _ = first.Write(sent)
+			first.Close()
+		}()
+		c, err := l.Accept()
+		nodetest.Must(t, err)
+		nodetest.Must(t, c.SetDeadline(time.Now().Add(20*time.Second)))
+		if got, err := io.ReadAll(c); err != nil || !bytes.Equal(got, sent) {
+			t.Errorf("the first stream brought %d bytes: %v", len(got), err)
+		}
+	})
 }
 
 func TestADialReachesAPeerThatHasRestarted(t *testing.T) {
 	t.Parallel()
-	m := twoPeers(t)
-	for _, crash := range []bool{false, true, false} {
-		offer(t, m[1], "echo", echo)
-		wantEcho(t, m[0], m[1].Key())
-		open := dialPeer(t, m[0], m[1].Key(), "echo")
-		m[1].Muted.Store(crash)
-		nodetest.Must(t, m[1].Close())
-		m[1].Muted.Store(false)
-		awaitPeers(t, m[1].Start(), m[0])
-		if _, err := io.ReadAll(open); !errors.Is(err, larkcast.ErrUnreachable) {
-			t.Errorf("a stream of the last run ended with %v", err)
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := twoPeers(t)
+		for _, crash := range []bool{false, true, false} {
+			offer(t, m[1], "echo", echo)
+			wantEcho(t, m[0], m[1].Key())
+			open := dialPeer(t, m[0], m[1].Key(), "echo")
+			m[1].Muted.Store(crash)
+			nodetest.Must(t, m[1].Close())
+			m[1].Muted.Store(false)
+			awaitPeers(t, m[1].Start(), m[0])
+			if _, err := io.ReadAll(open); !errors.Is(err, larkcast.ErrUnreachable) {
+				t.Errorf("a stream of the last run ended with %v", err)
+			}
 		}
-	}
+	})
 }
 
 func wantProviders(t *testing.T, m *nodetest.Member, want ...larkcast.Key) {
@@ -216,43 +225,47 @@ func wantProviders(t *testing.T, m *nodetest.Member, want ...larkcast.Key) {
 
 func TestStreamsReachAsFarAsSentries(t *testing.T) {
 	t.Parallel()
-	m := nodetest.New(t, 3).Members
-	sentry, stranger, hidden := m[0], m[1], m[2]
-	key, err := larkcast.Init(hidden.Config.DataDir)
-	nodetest.Must(t, err)
-	sentry.Config.PrivatePeers = []larkcast.Key{key}
-	hidden.Config.Sentries = []string{sentry.Start().Addr().String()}
-	hidden.Config.Bootstrap = []string{}
-	stranger.Start()
-	hidden.Start()
-	for _, one := range m {
-		offer(t, one, "echo", echo)
-	}
-	wantProviders(t, sentry, stranger.Key(), key)
-	wantProviders(t, stranger, sentry.Key())
-	wantProviders(t, hidden, sentry.Key())
-	wantEcho(t, hidden, sentry.Key())
-	wantEcho(t, sentry, key)
-	wantDialError(t, stranger, key, "echo", larkcast.ErrUnreachable)
-	wantDialError(t, hidden, stranger.Key(), "echo", larkcast.ErrUnreachable)
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.New(t, 3).Members
+		sentry, stranger, hidden := m[0], m[1], m[2]
+		key, err := larkcast.Init(hidden.Config.DataDir)
+		nodetest.Must(t, err)
+		sentry.Config.PrivatePeers = []larkcast.Key{key}
+		hidden.Config.Sentries = []string{sentry.Start().Addr().String()}
+		hidden.Config.Bootstrap = []string{}
+		stranger.Start()
+		hidden.Start()
+		for _, one := range m {
+			offer(t, one, "echo", echo)
+		}
+		wantProviders(t, sentry, stranger.Key(), key)
+		wantProviders(t, stranger, sentry.Key())
+		wantProviders(t, hidden, sentry.Key())
+		wantEcho(t, hidden, sentry.Key())
+		wantEcho(t, sentry, key)
+		wantDialError(t, stranger, key, "echo", larkcast.ErrUnreachable)
+		wantDialError(t, hidden, stranger.Key(), "echo", larkcast.ErrUnreachable)
+	})
 }
 
 func TestClosingANodeDeliversItsClosedStreamsOrSaysSo(t *testing.T) {
 	t.Parallel()
-	for _, reads := range []bool{true, false} {
-		m, read := twoPeers(t), make(chan int, 1)
-		offer(t, m[0], "sink", func(c larkcast.PeerConn) {
-			if time.Sleep(300 * time.Millisecond); !reads {
-				<-t.Context().Done()
+	nodetest.Virtual(t, func(t *testing.T) {
+		for _, reads := range []bool{true, false} {
+			m, read := twoPeers(t), make(chan int, 1)
+			offer(t, m[0], "sink", func(c larkcast.PeerConn) {
+				if time.Sleep(300 * time.Millisecond); !reads {
+					<-t.Context().Done()
+				}
+				got, _ := io.ReadAll(c)
+				read <- len(got)
+			})
+			c := dialPeer(t, m[1], m[0].Key(), "sink")
+			_, err := c.Write(make([]byte, 10_000))
+			nodetest.Must(t, errors.Join(err, c.Close()))
+			if err := m[1].Close(); errors.Is(err, larkcast.ErrUnacknowledged) == reads || reads && <-read != 10_000 {
+				t.Errorf("if it is %v that the peer reads, Close gives %v, or bytes are missing", reads, err)
 			}
-			got, _ := io.ReadAll(c)
-			read <- len(got)
-		})
-		c := dialPeer(t, m[1], m[0].Key(), "sink")
-		_, err := c.Write(make([]byte, 10_000))
-		nodetest.Must(t, errors.Join(err, c.Close()))
-		if err := m[1].Close(); errors.Is(err, larkcast.ErrUnacknowledged) == reads || reads && <-read != 10_000 {
-			t.Errorf("if it is %v that the peer reads, Close gives %v, or bytes are missing", reads, err)
 		}
-	}
+	})
 }

@@ -50,47 +50,53 @@ func stuckKey(t *testing.T) (m *nodetest.Member, key larkcast.Key, release func(
 
 func TestADraftWhoseCallerHasGoneIsNotPublishedLater(t *testing.T) {
 	t.Parallel()
-	m, key, release := stuckKey(t)
-	for range 5 {
-		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
-		_, err := m.SubmitDraft(ctx, larkcast.Draft{Producer: key, Body: nodetest.Random(100)})
-		cancel()
-		wantError(t, err, context.DeadlineExceeded)
-	}
-	release()
-	next, err := m.SubmitDraft(nodetest.Context(t), larkcast.Draft{Producer: key, Body: []byte("next")})
-	must(t, err)
-	if next.Seq != 2 {
-		t.Errorf("the next block is %d", next.Seq)
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		m, key, release := stuckKey(t)
+		for range 5 {
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+			_, err := m.SubmitDraft(ctx, larkcast.Draft{Producer: key, Body: nodetest.Random(100)})
+			cancel()
+			wantError(t, err, context.DeadlineExceeded)
+		}
+		release()
+		next, err := m.SubmitDraft(nodetest.Context(t), larkcast.Draft{Producer: key, Body: []byte("next")})
+		must(t, err)
+		if next.Seq != 2 {
+			t.Errorf("the next block is %d", next.Seq)
+		}
+	})
 }
 
 func TestOneKeysFullQueueShutsOutNoOtherKey(t *testing.T) {
 	t.Parallel()
-	m, key, release := stuckKey(t)
-	var callers sync.WaitGroup
-	defer callers.Wait()
-	defer release()
-	full := make(chan struct{}, 256)
-	for range 256 {
-		callers.Go(func() {
-			if _, err := m.SubmitDraft(t.Context(), larkcast.Draft{Producer: key, Body: nodetest.Random(100)}); errors.Is(err, larkcast.ErrBusy) {
-				full <- struct{}{}
-			}
-		})
-	}
-	<-full
-	_, err := m.Submit(nodetest.Context(t), 1, []byte("another key"))
-	must(t, err)
+	nodetest.Virtual(t, func(t *testing.T) {
+		m, key, release := stuckKey(t)
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		defer release()
+		full := make(chan struct{}, 256)
+		for range 256 {
+			callers.Go(func() {
+				if _, err := m.SubmitDraft(t.Context(), larkcast.Draft{Producer: key, Body: nodetest.Random(100)}); errors.Is(err, larkcast.ErrBusy) {
+					full <- struct{}{}
+				}
+			})
+		}
+		<-full
+		_, err := m.Submit(nodetest.Context(t), 1, []byte("another key"))
+		must(t, err)
+	})
 }
 
 func TestAPublishThatWaitsItsTurnIsRefusedWhenItsWaitIsOver(t *testing.T) {
 	t.Parallel()
-	m, key, _ := stuckKey(t)
-	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/blocks?wait=1s&producer="+key.String(), strings.NewReader("second"))
-	answer := httptest.NewRecorder()
-	m.Serve().ServeHTTP(answer, request)
-	if answer.Code != http.StatusTooManyRequests {
-		t.Errorf("got %d: %s", answer.Code, answer.Body)
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		m, key, _ := stuckKey(t)
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/blocks?wait=1s&producer="+key.String(), strings.NewReader("second"))
+		answer := httptest.NewRecorder()
+		m.Serve().ServeHTTP(answer, request)
+		if answer.Code != http.StatusTooManyRequests {
+			t.Errorf("got %d: %s", answer.Code, answer.Body)
+		}
+	})
 }

@@ -65,31 +65,35 @@ func dyingMember(t *testing.T) (m *nodetest.Member, doomed *atomic.Bool) {
 
 func TestAPublishThatADeadDiskCannotTakeBackSaysSo(t *testing.T) {
 	t.Parallel()
-	m, doomed := dyingMember(t)
-	doomed.Store(true)
-	_, err := m.Publish(t.Context(), 2, []byte("two"))
-	unknown, ok := errors.AsType[*larkcast.UnknownOutcomeError](err)
-	if !ok || unknown.Seq != 2 || !errors.Is(err, larkcast.ErrUnknownOutcome) || errors.Is(err, larkcast.ErrDiskFull) {
-		t.Fatalf("the publish got %v", err)
-	}
-	_ = m.Close() // the disk is dead
-	doomed.Store(false)
-	must(t, m.Start().WaitReady(nodetest.Context(t)))
-	if _, err := m.Publish(t.Context(), 2, []byte("other")); !errors.Is(err, larkcast.ErrSequence) {
-		t.Errorf("other bytes got %v", err)
-	}
-	_, err = m.Publish(t.Context(), 2, []byte("two"))
-	must(t, err)
+	nodetest.Virtual(t, func(t *testing.T) {
+		m, doomed := dyingMember(t)
+		doomed.Store(true)
+		_, err := m.Publish(t.Context(), 2, []byte("two"))
+		unknown, ok := errors.AsType[*larkcast.UnknownOutcomeError](err)
+		if !ok || unknown.Seq != 2 || !errors.Is(err, larkcast.ErrUnknownOutcome) || errors.Is(err, larkcast.ErrDiskFull) {
+			t.Fatalf("the publish got %v", err)
+		}
+		_ = m.Close() // the disk is dead
+		doomed.Store(false)
+		must(t, m.Start().WaitReady(nodetest.Context(t)))
+		if _, err := m.Publish(t.Context(), 2, []byte("other")); !errors.Is(err, larkcast.ErrSequence) {
+			t.Errorf("other bytes got %v", err)
+		}
+		_, err = m.Publish(t.Context(), 2, []byte("two"))
+		must(t, err)
+	})
 }
 
 func TestAnUnknownOutcomeHasItsOwnCodeOverHTTP(t *testing.T) {
 	t.Parallel()
-	m, doomed := dyingMember(t)
-	doomed.Store(true)
-	answer := httptest.NewRecorder()
-	m.Serve().ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/v1/blocks", strings.NewReader("two")))
-	body := answer.Body.String()
-	if answer.Code != http.StatusInternalServerError || !strings.Contains(body, `"unknown_outcome"`) || !strings.Contains(body, `"seq":2`) {
-		t.Errorf("the publish got %d %s", answer.Code, body)
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		m, doomed := dyingMember(t)
+		doomed.Store(true)
+		answer := httptest.NewRecorder()
+		m.Serve().ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/v1/blocks", strings.NewReader("two")))
+		body := answer.Body.String()
+		if answer.Code != http.StatusInternalServerError || !strings.Contains(body, `"unknown_outcome"`) || !strings.Contains(body, `"seq":2`) {
+			t.Errorf("the publish got %d %s", answer.Code, body)
+		}
+	})
 }

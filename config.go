@@ -24,6 +24,9 @@ const MaxSigners = 64
 // MaxPrivatePeers bounds [Config.PrivatePeers]. A sentry uploads every block and vote once more for each.
 const MaxPrivatePeers = 16
 
+// MaxTrust bounds [Config.Trust].
+const MaxTrust = network.MaxTrusted
+
 // Config is the settings of one node. Only DataDir and NetworkFile are required.
 type Config struct {
 	// DataDir holds the node's key, its blocks and the peers that it remembers. It and the key are
@@ -48,6 +51,9 @@ type Config struct {
 	Sentries []string
 	// PrivatePeers lists the keys of the nodes for which this one is a sentry.
 	PrivatePeers []Key
+	// Trust lists up to [MaxTrust] peers of the operator's own, as KEY@HOST:PORT. KEY is what [Init] returns on that node.
+	// A session with each is always kept, and the blocks that one names are fetched and waited for.
+	Trust []string
 
 	// UpMbit and DownMbit are the link's rates, as a hint and a cap. With 0 the node learns them,
 	// which makes its first blocks slower.
@@ -153,7 +159,12 @@ func (c Config) checkPeers() error {
 			return errorOf(ErrInvalid, "sentries: %w", err)
 		}
 	}
+	if _, err := network.ParseTrustedList("trust", c.Trust); err != nil {
+		return errorOf(ErrInvalid, "%w", err)
+	}
 	switch {
+	case len(c.Sentries) > 0 && len(c.Trust) > 0:
+		return errorOf(ErrInvalid, "trust: a node behind sentries talks to nobody else: give this setting to its sentries")
 	case len(c.Sentries) > 0 && (len(c.Bootstrap) > 0 || c.Advertise != "" || len(c.PrivatePeers) > 0):
 		return errorOf(ErrInvalid, "sentries: a node behind sentries talks to nobody else: leave out bootstrap, advertise and private_peers")
 	case len(c.PrivatePeers) > MaxPrivatePeers:
@@ -166,6 +177,12 @@ func (c Config) checkPeers() error {
 	}
 	_, err := c.advertised()
 	return err
+}
+
+// trust returns the peers of [Config.Trust].
+func (c *Config) trust() []network.Trusted {
+	own, _ := network.ParseTrustedList("trust", c.Trust) // settled has checked it
+	return own
 }
 
 // advertised parses c.Advertise.

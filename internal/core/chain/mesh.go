@@ -14,7 +14,7 @@ import (
 // Service returns the chain as a service of the mesh.
 func (c *Chain) Service() mesh.Service {
 	return mesh.Service{
-		Families:     []wire.Family{wire.FamilyChain},
+		Families:     []wire.Family{wire.FamilyChain, wire.FamilyTrust},
 		Handle:       c.handle,
 		Heard:        func(from *peer.Peer, _ time.Duration) { c.readiness.NoteCaller(from) },
 		Renewed:      c.met,
@@ -32,6 +32,8 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 	case *wire.Have:
 		c.wants.OnHave(from, m)
 		c.node.Bulk.Stamped(from, m.Block, m.Stamp, waited)
+	case *wire.AskWord, *wire.Word:
+		c.node.Trust.Handle(from, m)
 	case *wire.Describe:
 		c.heads.OnDescribe(from, m)
 	case *wire.Digest:
@@ -64,6 +66,7 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 // met has a running node ask for a peer's heads after their handshake. That is the first sign of a partition's end.
 // The next poll would come up to a tick later, and most likely go to the node's own side.
 func (c *Chain) met(p *peer.Peer) {
+	c.node.Trust.Met(p)
 	if !c.readiness.Starting() && c.heads.Count(func(r *heads.Row) bool { return !r.Chosen }) < local.Panel {
 		c.heads.Ask(p, false)
 	}

@@ -22,6 +22,7 @@ func (c *Chain) SetNetwork(n *network.Network) {
 		defer c.locate(sumOf(keys), c.node.Network.Unlisted(keys))
 	}
 	c.node.Network = n
+	c.node.Trust.SetNetwork(n)
 	c.heads.CompareClosed()
 	c.logs.Relist()
 	c.heads.ReportUnlisted()

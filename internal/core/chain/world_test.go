@@ -100,6 +100,8 @@ type node struct {
 	bootstrap []chain.BootstrapName
 	// sentry, if set, is its only peer, apart from secondSentry.
 	sentry, secondSentry *node
+	// own is its operator's own trusted peers.
+	own []*node
 	// remembered is its peers file.
 	remembered []netip.AddrPort
 	peersLost  bool
@@ -260,7 +262,7 @@ func (n *node) start() {
 	n.Store, n.Validate, n.Saved = s, nil, func(*block.Header) {}
 	n.Chain = chain.New(chain.Config{
 		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink, Asker: ask.New(e),
-		NeighbourLag: crowd, Bulk: n.bulk, Archives: n,
+		NeighbourLag: crowd, Bulk: n.bulk, Archives: n, Trust: trustedOf(n.own),
 		Bootstrap: n.bootstrapNames(), PrivatePeers: n.privateKeys(), Signers: n.signers, Checkpoint: n.checkpoint, Remembered: n.remembered,
 		Confirmed: n.confirmed, PeersLost: n.peersLost, Validate: n.validate, Saved: func(h *block.Header) { n.Saved(h) },
 	})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk"
+	"github.com/larkcast/larkcast/internal/core/chain/trust"
 	"github.com/larkcast/larkcast/internal/core/mesh/ask"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
@@ -32,6 +33,7 @@ type Node struct {
 	Uplink       uplink.Sender
 	Asker        *ask.Asker
 	Bulk         *bulk.Mover
+	Trust        *trust.Nodes
 	// Network is replaced, never changed.
 	Network *network.Network
 	Self    ident.Key

@@ -4,13 +4,14 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/core/chain/trust"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 // Overlay is what the chain needs to know of the node's peers.
 type Overlay interface {
-	peer.Table
+	trust.Sessions
 	// Joined reports whether the node has filled its table once.
 	Joined() bool
 	// Bootstrap calls each for every bootstrap address but the node's own, with the peer there or nil.

@@ -26,7 +26,7 @@ func (o *Overlay) claimsFor(c *contact) wire.Claims {
 		flagIf(len(o.roster.items) > crowdedSessions, wire.Crowded) | flagIf(o.reach.undecided(), wire.Undecided) | c.past
 	told.Flags |= flagIf(o.reach.openToNewPorts(), wire.NewPorts) | flagIf(o.puncher.claimed, wire.Punchable)
 	// A node that is dialed for the table is told so at once, which saves a second ping.
-	c.toldKeep = c.chosen || !c.introduced && o.finder.dialing[c.Addr] || o.transport.behindSentries && o.isSentry(c.Addr)
+	c.toldKeep = c.chosen || o.needs(c) || !c.introduced && o.finder.dialing[c.Addr] || o.transport.behindSentries && o.isSentry(c.Addr)
 	told.Flags |= flagIf(c.toldKeep, wire.Keep) | flagIf(o.private(c), wire.Sentry) | flagIf(c.Twin && o.env.Now()-c.opened < twinFor, wire.Twin)
 	told.Addr = o.reach.addressFor(c)
 	c.toldAddr = told.Addr
@@ -137,6 +137,7 @@ func (o *Overlay) believe(c *contact, told wire.Claims) {
 	c.Links = told.Links
 	o.reach.onAdvertised(c, told.Addr)
 	c.flags, c.run, c.introduced = told.Flags, told.Run, true
+	o.callers.revise(c)
 	o.compareDigest(c, told.Digest)
 	o.live.heedReports(told.Silent)
 }

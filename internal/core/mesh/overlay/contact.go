@@ -56,6 +56,7 @@ type contact struct {
 	toldAddr       netip.AddrPort // in the last claims sent to it
 	advertised     advertisement
 	subnet         session.Subnet
+	place          place
 	speed, luck    float32 // see score.go
 	serial         uint64  // how many sessions were opened before it
 	opened         env.Time
@@ -109,7 +110,7 @@ func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) 
 	}
 	subnet := h.roster.subnetOf(addr)
 	if h.roster.get(id.Top()) != nil || id.Top() == h.self.Top() || !h.makeRoomIn(subnet) ||
-		len(h.roster.items) >= maxSessions && !h.makeRoom() {
+		len(h.roster.items)-h.callers.count >= maxSessions && !h.makeRoom() {
 		h.env.Count("drop_session_limit")
 		return nil
 	}
@@ -174,6 +175,7 @@ func (h host) Closed(s *session.Session) {
 	if c.OwnScore(now) < minScore && len(h.roster.avoided) < maxAvoided {
 		h.roster.avoided[c.ID.Top()] = now + avoidFor
 	}
+	h.callers.release(c)
 	h.departed.add(c, now)
 	h.reach.forgetObserved(c)
 	if c.referable() {
@@ -198,14 +200,14 @@ func (o *Overlay) displace(c *contact) bool {
 }
 
 // makeRoom closes the session that is least missed: the oldest that neither end keeps, or else the
-// youngest that only the peer or a service keeps. The table's own are never closed.
+// youngest that only the peer or a service keeps. Those that are protected are never closed.
 //
 // New sessions go last, and in order. Otherwise each of a crowd would displace the one before it unserved, which would call again.
 func (o *Overlay) makeRoom() bool {
 	var idle, young, fresh *contact
 	for _, c := range o.roster.items {
 		switch kept := c.flags.Has(wire.Keep) || o.env.Now() < c.held; {
-		case c.chosen || o.private(c):
+		case o.protected(c):
 		case o.roster.opened-c.serial <= newSessions:
 			if fresh == nil || c.serial < fresh.serial {
 				fresh = c

@@ -24,7 +24,7 @@ func (o *Overlay) OriginOf(p *peer.Peer) Origin {
 func (o *Overlay) Reach(key ident.Key, done func(*peer.Peer)) {
 	top := key.ID().Top()
 	find := func() *peer.Peer {
-		if c := o.roster.get(top); c != nil && c.Key == key {
+		if c := o.contactWith(key); c != nil {
 			return &c.Peer
 		}
 		return nil

@@ -101,7 +101,7 @@ func (o *Overlay) alone() bool {
 	return !o.join.located || o.live.cutOff || !slices.ContainsFunc(o.roster.items, (*contact).referable)
 }
 
-// Stranded reports whether fresh bootstrap addresses could help: the node is alone, or lacks one of its sentries.
+// Stranded reports whether fresh bootstrap addresses could help: the node is alone, or cannot reach one of its sentries or trusted nodes.
 func (o *Overlay) Stranded() bool {
 	if o.transport.behindSentries {
 		return len(o.table.items) == 0 || slices.ContainsFunc(o.dialer.seeds, func(s *seed) bool {
@@ -109,7 +109,7 @@ func (o *Overlay) Stranded() bool {
 			return c == nil || !c.chosen || c.Suspect()
 		})
 	}
-	return o.alone()
+	return o.alone() || slices.ContainsFunc(o.TrustedStates(), func(t TrustedState) bool { return t.Failed })
 }
 
 func (o *Overlay) enterThrough(c *contact) {

@@ -46,7 +46,7 @@ func (o *Overlay) makeRoomIn(subnet session.Subnet) bool {
 	}
 	var oldest *contact
 	for _, c := range o.roster.items {
-		if c.subnet == subnet && !c.chosen && !o.private(c) && (oldest == nil || c.opened < oldest.opened) {
+		if c.subnet == subnet && !o.protected(c) && (oldest == nil || c.opened < oldest.opened) {
 			oldest = c
 		}
 	}

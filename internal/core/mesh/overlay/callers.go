@@ -1,0 +1,67 @@
+package overlay
+
+import (
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// A node that the network file lists as trusted has places for the callers that keep a session with it. Those
+// sessions do not count towards maxSessions, and are never closed for room. A caller that gets no place is like any peer.
+const (
+	maxCallers = 16_384
+	// subnetCallers is one public subnet's places. With fewer, a flood that comes first needs more subnets to take them all.
+	subnetCallers = 32
+)
+
+// callers counts the places that are taken.
+type callers struct {
+	served   bool // this node is listed
+	count    int
+	bySubnet map[session.Subnet]int
+}
+
+// place is what a contact has of the callers' places. Its subnet is the one that it was counted under.
+type place struct {
+	taken  bool
+	subnet session.Subnet
+}
+
+func (o *Overlay) serveCallers(served bool) {
+	if served == o.callers.served {
+		return
+	}
+	if o.callers.served = served; o.callers.bySubnet == nil {
+		o.callers.bySubnet = map[session.Subnet]int{}
+	}
+	for _, c := range o.roster.items {
+		o.callers.revise(c)
+	}
+}
+
+// revise gives a contact a place if it keeps the session and one is free, and takes it back when it no longer does.
+func (cs *callers) revise(c *contact) {
+	switch due := cs.served && c.flags.Has(wire.Keep); {
+	case !due:
+		cs.release(c)
+	case !c.place.taken && cs.count < maxCallers && (c.subnet == 0 || cs.bySubnet[c.subnet] < subnetCallers):
+		c.place = place{true, c.subnet}
+		cs.count++
+		cs.bySubnet[c.subnet]++
+	}
+}
+
+func (cs *callers) release(c *contact) {
+	if !c.place.taken {
+		return
+	}
+	cs.count--
+	if cs.bySubnet[c.place.subnet]--; cs.bySubnet[c.place.subnet] == 0 {
+		delete(cs.bySubnet, c.place.subnet)
+	}
+	c.place = place{}
+}
+
+// protected reports whether a session is never closed for room.
+func (o *Overlay) protected(c *contact) bool {
+	return c.chosen || c.place.taken || o.private(c) || o.trustedNode(c.Key) != nil
+}

@@ -1,0 +1,213 @@
+package overlay
+
+import (
+	"crypto/sha256"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+// This file keeps a node's sessions with trusted nodes. They are outside the routing table unless they earn a place
+// there like any other, so the thousands that call one give it no blocks to relay. callers.go is the other end.
+
+const (
+	// KeptListed is how many of the listed nodes a session is kept with. One of them may lie.
+	KeptListed = 2
+	// calledFor is how long a session with any other stays open after its last use.
+	calledFor = 30 * time.Second
+	// trustedQuiet is the silence after which a trusted node is pinged, so that another soon takes a dead one's place.
+	trustedQuiet = 5 * time.Second
+	// spareRetry is the pause between dials to a node whose place another has taken.
+	spareRetry = time.Minute
+)
+
+// trustedBackoff is the pause between dials to a trusted node that is needed.
+var trustedBackoff = env.Backoff{First: time.Second / 2, Last: 4 * time.Second}
+
+// Trusted is a node that is known by its key.
+type Trusted struct {
+	Key ident.Key
+	// Addrs is empty while its name does not resolve.
+	Addrs []netip.AddrPort
+	// Own says that a session is always kept. Of the others, which the network file lists, KeptListed have one.
+	Own bool
+}
+
+type trustedNode struct {
+	Trusted
+	rank        ident.ID // this node prefers the lowest
+	kept        bool
+	calledUntil env.Time
+	dialing     bool
+	dials       int // so far; the addresses take turns
+	// pause is zero unless the last dial has failed, which it did at failed. impostor says that another key has answered it.
+	pause    time.Duration
+	failed   env.Time
+	impostor bool
+	next     env.Time
+}
+
+// SetTrusted replaces the trusted nodes. This node may be among them. Behind sentries none is dialed.
+func (o *Overlay) SetTrusted(nodes []Trusted) {
+	var all []*trustedNode
+	listed := false
+	for _, node := range nodes {
+		if node.Key.ID() == o.self || o.transport.behindSentries {
+			listed = listed || node.Key.ID() == o.self && !node.Own
+			continue
+		}
+		t := o.trustedNode(node.Key)
+		if t == nil {
+			t = &trustedNode{rank: sha256.Sum256(slices.Concat(o.self[:], node.Key[:]))}
+		}
+		if !slices.Equal(t.Addrs, node.Addrs) {
+			t.next, t.pause, t.impostor = 0, 0, false
+		}
+		t.Trusted, all = node, append(all, t)
+	}
+	slices.SortFunc(all, func(a, b *trustedNode) int { return a.rank.Compare(b.rank) })
+	o.trusted = all
+	o.serveCallers(listed)
+}
+
+func (o *Overlay) trustedNode(key ident.Key) *trustedNode {
+	if i := slices.IndexFunc(o.trusted, func(t *trustedNode) bool { return t.Key == key }); i >= 0 {
+		return o.trusted[i]
+	}
+	return nil
+}
+
+// contactWith returns the session with a key, or nil.
+func (o *Overlay) contactWith(key ident.Key) *contact {
+	if c := o.roster.get(key.ID().Top()); c != nil && c.Key == key {
+		return c
+	}
+	return nil
+}
+
+// answering returns the session with a trusted node, or nil if there is none or the node has fallen silent.
+func (o *Overlay) answering(t *trustedNode) *contact {
+	if c := o.contactWith(t.Key); c != nil && !c.silent() && !c.Deaf {
+		return c
+	}
+	return nil
+}
+
+// needs reports whether this node wants a session because it trusts the peer.
+func (o *Overlay) needs(c *contact) bool {
+	t := o.trustedNode(c.Key)
+	return t != nil && (t.kept || o.env.Now() < t.calledUntil)
+}
+
+// keepTrusted chooses the sessions to keep: those with the first listed nodes that answer, in this node's own order.
+// The ones that it has passed over are dialed now and then, so the load is even again when they are back.
+func (o *Overlay) keepTrusted() {
+	now, places, open := o.env.Now(), KeptListed, 0
+	for _, t := range o.trusted {
+		if !t.Own && o.answering(t) != nil {
+			open++
+		}
+	}
+	for _, t := range o.trusted {
+		c, due := o.answering(t), t.Own || places > 0
+		t.kept = due && c != nil
+		switch called := now < t.calledUntil; {
+		case c != nil && (due || called):
+			o.holdTrusted(c)
+		case called || t.Own || due && (open < KeptListed || t.pause == 0 || now >= t.failed+spareRetry):
+			o.dialTrusted(t)
+		}
+		if !t.Own && (c != nil || t.dialing && t.pause == 0 && o.contactWith(t.Key) == nil) {
+			places--
+		}
+	}
+}
+
+// holdTrusted keeps both ends from closing a session, and watches it.
+func (o *Overlay) holdTrusted(c *contact) {
+	o.Hold(&c.Peer, 2*tickPeriod)
+	if !c.toldKeep {
+		o.live.pingSoon(c)
+	}
+	if o.env.Now()-c.Heard > trustedQuiet {
+		o.live.probe(c)
+	}
+}
+
+func (o *Overlay) dialTrusted(t *trustedNode) {
+	if t.dialing || len(t.Addrs) == 0 || o.env.Now() < t.next {
+		return
+	}
+	addr := t.Addrs[t.dials%len(t.Addrs)]
+	t.dialing = o.transport.sessions.Dial(addr, session.Attempts-1, func(found *session.Session, err error) {
+		t.dialing = false
+		if err == nil && found.Key == t.Key {
+			t.pause, t.impostor, t.next = 0, false, o.env.Now()+trustedBackoff.First
+			if o.alone() && !o.dialer.isBootstrap(addr) {
+				o.enterThrough(contactOf(&found.Peer))
+			}
+		} else {
+			if err == nil && !t.impostor {
+				o.env.Log.Warn("a trusted node's address answers with another key", "address", addr, "listed", t.Key, "found", found.Key)
+			}
+			t.dials++
+			t.pause, t.failed, t.impostor = trustedBackoff.Next(t.pause), o.env.Now(), err == nil
+			t.next = t.failed + around(o.env, t.pause)
+		}
+		o.keepTrusted()
+	})
+}
+
+// KeptTrusted returns the trusted nodes with which a session is always kept, and is open.
+func (o *Overlay) KeptTrusted() (kept []*peer.Peer) {
+	for _, t := range o.trusted {
+		if c := o.answering(t); t.kept && c != nil {
+			kept = append(kept, &c.Peer)
+		}
+	}
+	return kept
+}
+
+// CallTrusted returns the session with a trusted node, and keeps it open for calledFor. If there is none it dials, and returns nil.
+func (o *Overlay) CallTrusted(key ident.Key) *peer.Peer {
+	t := o.trustedNode(key)
+	if t == nil {
+		return nil
+	}
+	t.calledUntil = o.env.Now() + calledFor
+	if o.answering(t) == nil {
+		o.dialTrusted(t)
+	}
+	c := o.contactWith(key)
+	if c == nil {
+		return nil
+	}
+	o.Hold(&c.Peer, 2*tickPeriod)
+	return &c.Peer
+}
+
+// TrustedState is how things stand with one trusted node.
+type TrustedState struct {
+	Trusted
+	// Open says that it has a session and answers, and Kept that the session is one of those that are always kept.
+	Open, Kept bool
+	// Failed says that it has none since a dial in vain, and Impostor that another key has answered that dial.
+	Failed, Impostor bool
+}
+
+// TrustedStates describes the trusted nodes that this one may dial, in its order of preference.
+func (o *Overlay) TrustedStates() (all []TrustedState) {
+	for _, t := range o.trusted {
+		open := o.answering(t) != nil
+		all = append(all, TrustedState{
+			Trusted: t.Trusted, Open: open, Kept: open && t.kept,
+			Failed: !open && (t.pause > 0 || len(t.Addrs) == 0), Impostor: !open && t.impostor,
+		})
+	}
+	return all
+}

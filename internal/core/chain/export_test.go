@@ -1,7 +1,12 @@
 package chain
 
+import "github.com/larkcast/larkcast/internal/core/chain/trust"
+
 // SetCrowded lowers the size from which the table of claims is crowded, so that a test can reach it quickly.
 func (c *Chain) SetCrowded(claims int) { c.heads.SetCrowded(claims) }
 
 // RememberRejections sets how many rejections all producers share.
 func (c *Chain) RememberRejections(size int) { c.wants.RememberRejections(size) }
+
+// Trust returns the node's view of the trusted nodes.
+func (c *Chain) Trust() *trust.Nodes { return c.node.Trust }

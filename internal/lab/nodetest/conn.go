@@ -33,6 +33,17 @@ func newConns(from, to net.Addr) (near, far *conn) {
 	return near, far
 }
 
+// CloseWrite half closes a connection from [Dial].
+func CloseWrite(c net.Conn) error { return c.(interface{ CloseWrite() error }).CloseWrite() }
+
+// BufferBytes returns how much of the heap a virtual connection takes for the buffers that a kernel would hold.
+func BufferBytes(virtual net.Conn) int {
+	c := virtual.(*conn)
+	c.changed.L.Lock()
+	defer c.changed.L.Unlock()
+	return c.unread.Cap() + c.peer.unread.Cap()
+}
+
 func (c *conn) Read(p []byte) (int, error) {
 	c.changed.L.Lock()
 	defer c.changed.L.Unlock()

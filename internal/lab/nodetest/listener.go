@@ -16,18 +16,17 @@ import (
 // Listen returns a listener on a TCP port of loopback, which is closed when the test ends. [Dial] reaches it.
 func Listen(t testing.TB) net.Listener {
 	t.Helper()
-	var (
-		l   net.Listener
-		err error
-	)
-	if w := worldOf(t); w != nil {
-		l, err = w.listen(w.newTCPAddr())
-	} else {
-		l, err = net.Listen("tcp", "127.0.0.1:0")
-	}
+	l, err := listenOnLoopback(t)
 	Must(t, err)
 	t.Cleanup(func() { l.Close() })
 	return l
+}
+
+func listenOnLoopback(t testing.TB) (net.Listener, error) {
+	if w := worldOf(t); w != nil {
+		return w.listen(w.newTCPAddr()), nil
+	}
+	return net.Listen("tcp", "127.0.0.1:0")
 }
 
 // Dial connects to the address of a listener from [Listen].
@@ -48,7 +47,7 @@ func DialFolder(t testing.TB, dir string) (net.Conn, error) {
 
 func listenInFolder(t testing.TB, dir string) (net.Listener, error) {
 	if w := worldOf(t); w != nil {
-		return w.listen(&net.UnixAddr{Net: "unix", Name: dir})
+		return w.listen(&net.UnixAddr{Net: "unix", Name: dir}), nil
 	}
 	return httpapi.ListenUnix(dir)
 }
@@ -80,15 +79,13 @@ func (w *world) newTCPAddr() net.Addr {
 	return net.TCPAddrFromAddrPort(netip.MustParseAddrPort(loopback(int(w.reserve(1)))))
 }
 
-func (w *world) listen(addr net.Addr) (net.Listener, error) {
+// listen takes the address from any earlier listener, as [httpapi.ListenUnix] does.
+func (w *world) listen(addr net.Addr) net.Listener {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.listeners[addr.String()] != nil {
-		return nil, syscall.EADDRINUSE
-	}
 	l := &listener{world: w, addr: addr, waiting: make(chan net.Conn, backlog)}
 	w.listeners[addr.String()] = l
-	return l, nil
+	return l
 }
 
 func (w *world) dial(address string) (net.Conn, error) {
@@ -117,7 +114,9 @@ func (l *listener) Close() error {
 	l.close.Do(func() {
 		l.world.mu.Lock()
 		defer l.world.mu.Unlock()
-		delete(l.world.listeners, l.addr.String())
+		if address := l.addr.String(); l.world.listeners[address] == l {
+			delete(l.world.listeners, address)
+		}
 		close(l.waiting)
 		for conn := range l.waiting {
 			conn.Close()

@@ -27,7 +27,10 @@ func Virtual(t *testing.T, test func(t *testing.T)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{began: time.Now(), nextPort: 20000, sockets: map[netip.AddrPort]*socket{}, listeners: map[string]*listener{}}
 		worlds.Store(t.Context(), w)
-		t.Cleanup(func() { worlds.Delete(t.Context()) })
+		t.Cleanup(func() {
+			time.Sleep(patience) // time stops with the test, and a goroutine that still sleeps would count as a leak
+			worlds.Delete(t.Context())
+		})
 		test(t)
 	})
 }

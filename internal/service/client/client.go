@@ -25,10 +25,12 @@ var ErrNoNode = errors.New("no node is running")
 type Client struct{ http http.Client }
 
 // Unix returns a client of the node that runs in a data folder. It connects when it is first used.
-func Unix(dir string) *Client {
+func Unix(dir string) *Client { return newClient(dir, httpapi.DialUnix) }
+
+func newClient(dir string, dial func(ctx context.Context, dir string) (net.Conn, error)) *Client {
 	return &Client{http.Client{Transport: &http.Transport{
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			conn, err := httpapi.DialUnix(ctx, dir)
+			conn, err := dial(ctx, dir)
 			if err != nil {
 				return nil, fmt.Errorf("%w in %s (%w)", ErrNoNode, dir, err)
 			}

@@ -20,6 +20,7 @@ import (
 var must = nodetest.Must
 
 func TestTheClientGetsTheNodesOwnResultsAndErrors(t *testing.T) {
+	// In real time, on a real socket.
 	m, ctx := nodetest.Running(t, 1)[0], nodetest.Context(t)
 	c := Unix(m.Config.DataDir)
 	defer c.Close()
@@ -47,29 +48,30 @@ func TestTheClientGetsTheNodesOwnResultsAndErrors(t *testing.T) {
 }
 
 func TestAReaderThatStallsHoldsUpNeitherVotesNorBlocks(t *testing.T) {
-	net := nodetest.New(t, 1)
-	net.Network.Limits.VotesPerSecond = 1e6
-	net.Write()
-	m := net.StartAll()[0]
-	m.Serve()
-	c, ctx := Unix(m.Config.DataDir), nodetest.Context(t)
-	defer c.Close()
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 1)
+		net.Network.Limits.VotesPerSecond = 1e6
+		net.Write()
+		m := net.StartAll()[0]
+		m.Serve()
+		c, ctx := clientOf(t, m), nodetest.Context(t)
 
-	const sent = 2000 // of 1 KB: far more than the socket between them holds
-	reading, stop := context.WithCancel(ctx)
-	got := 0
-	err := c.Votes(reading, func() {
-		_, err := c.Cast(ctx, larkcast.Ballot{Votes: slices.Repeat([][]byte{make([]byte, larkcast.MaxVoteSize)}, sent)})
-		must(t, err)
-		m.MustPublish([]byte("block"))
-	}, func(v larkcast.Vote) {
-		if got++; got == sent || v.Voter != m.Key() || len(v.Data) != larkcast.MaxVoteSize {
-			stop()
+		const sent = 2000 // of 1 KB: far more than the socket between them holds
+		reading, stop := context.WithCancel(ctx)
+		got := 0
+		err := c.Votes(reading, func() {
+			_, err := c.Cast(ctx, larkcast.Ballot{Votes: slices.Repeat([][]byte{make([]byte, larkcast.MaxVoteSize)}, sent)})
+			must(t, err)
+			m.MustPublish([]byte("block"))
+		}, func(v larkcast.Vote) {
+			if got++; got == sent || v.Voter != m.Key() || len(v.Data) != larkcast.MaxVoteSize {
+				stop()
+			}
+		}, nil)
+		if got != sent || !errors.Is(err, context.Canceled) {
+			t.Fatalf("got %d of %d votes: %v", got, sent, err)
 		}
-	}, nil)
-	if got != sent || !errors.Is(err, context.Canceled) {
-		t.Fatalf("got %d of %d votes: %v", got, sent, err)
-	}
+	})
 }
 
 func eventsIn(text string) (events []string) {

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -41,7 +42,7 @@ func (b *breaking) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func clientOf(t *testing.T, m *nodetest.Member) *Client {
-	c := Unix(m.Config.DataDir)
+	c := newClient(m.Config.DataDir, func(_ context.Context, dir string) (net.Conn, error) { return nodetest.DialFolder(t, dir) })
 	t.Cleanup(c.Close)
 	return c
 }
@@ -65,55 +66,61 @@ func TestARetryFindsItsOwnBlockThoughAnotherClientHasTheSameBytes(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m, ctx := nodetest.Running(t, 1)[0], nodetest.Context(t)
-			m.Serve()
-			id, err := brokenOnce(t, m, c.arrives, func() {
-				_, err := clientOf(t, m).Publish(ctx, []byte("pay"), larkcast.NextSeq, time.Minute)
+			nodetest.Virtual(t, func(t *testing.T) {
+				m, ctx := nodetest.Running(t, 1)[0], nodetest.Context(t)
+				m.Serve()
+				id, err := brokenOnce(t, m, c.arrives, func() {
+					_, err := clientOf(t, m).Publish(ctx, []byte("pay"), larkcast.NextSeq, time.Minute)
+					must(t, err)
+					if c.restart {
+						must(t, m.Close())
+						m.Start().Serve()
+					}
+				}).Publish(ctx, []byte("pay"), larkcast.NextSeq, time.Minute)
 				must(t, err)
-				if c.restart {
-					must(t, m.Close())
-					m.Start().Serve()
+				if next := m.MustPublish([]byte("next")); id.Seq != c.want || next.Seq != 3 {
+					t.Errorf("it got block %d, and the next is %d", id.Seq, next.Seq)
 				}
-			}).Publish(ctx, []byte("pay"), larkcast.NextSeq, time.Minute)
-			must(t, err)
-			if next := m.MustPublish([]byte("next")); id.Seq != c.want || next.Seq != 3 {
-				t.Errorf("it got block %d, and the next is %d", id.Seq, next.Seq)
-			}
+			})
 		})
 	}
 }
 
 func TestARetryIsRefusedIfTheNodeHasLostWhoMadeTheBlock(t *testing.T) {
 	t.Parallel()
-	m := nodetest.Running(t, 1)[0]
-	m.Serve()
-	_, err := brokenOnce(t, m, true, func() {
-		must(t, m.Close())
-		must(t, os.Remove(filepath.Join(m.Config.DataDir, datadir.AnswersFile)))
-		m.Start().Serve()
-	}).Publish(nodetest.Context(t), []byte("pay"), larkcast.NextSeq, time.Minute)
-	doubt, ok := errors.AsType[*larkcast.AmbiguousError](err)
-	if !ok || !errors.Is(err, larkcast.ErrAmbiguous) || doubt.Earlier != 1 || doubt.Next != 2 {
-		t.Fatal(err)
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.Running(t, 1)[0]
+		m.Serve()
+		_, err := brokenOnce(t, m, true, func() {
+			must(t, m.Close())
+			must(t, os.Remove(filepath.Join(m.Config.DataDir, datadir.AnswersFile)))
+			m.Start().Serve()
+		}).Publish(nodetest.Context(t), []byte("pay"), larkcast.NextSeq, time.Minute)
+		doubt, ok := errors.AsType[*larkcast.AmbiguousError](err)
+		if !ok || !errors.Is(err, larkcast.ErrAmbiguous) || doubt.Earlier != 1 || doubt.Next != 2 {
+			t.Fatal(err)
+		}
+	})
 }
 
 func TestAPublishThatIsGivenUpCanBeTakenUpAgain(t *testing.T) {
 	t.Parallel()
-	m := nodetest.Running(t, 1)[0]
-	m.Serve()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	_, err := brokenOnce(t, m, true, cancel).Publish(ctx, []byte("pay"), larkcast.NextSeq, time.Minute)
-	unknown, ok := errors.AsType[*UnknownError](err)
-	if !ok || !errors.Is(err, context.Canceled) {
-		t.Fatal(err)
-	}
-	again := larkcast.Draft{Body: []byte("pay"), RequestID: unknown.RequestID, Retry: true}
-	id, err := clientOf(t, m).PublishDraft(nodetest.Context(t), again, time.Minute)
-	if err != nil || id.Seq != 1 {
-		t.Fatalf("block %d: %v", id.Seq, err)
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.Running(t, 1)[0]
+		m.Serve()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		_, err := brokenOnce(t, m, true, cancel).Publish(ctx, []byte("pay"), larkcast.NextSeq, time.Minute)
+		unknown, ok := errors.AsType[*UnknownError](err)
+		if !ok || !errors.Is(err, context.Canceled) {
+			t.Fatal(err)
+		}
+		again := larkcast.Draft{Body: []byte("pay"), RequestID: unknown.RequestID, Retry: true}
+		id, err := clientOf(t, m).PublishDraft(nodetest.Context(t), again, time.Minute)
+		if err != nil || id.Seq != 1 {
+			t.Fatalf("block %d: %v", id.Seq, err)
+		}
+	})
 }
 
 func TestAnUnknownOutcomeIsTriedAgain(t *testing.T) {
@@ -124,22 +131,24 @@ func TestAnUnknownOutcomeIsTriedAgain(t *testing.T) {
 
 func TestARefusalOfTheKeyDoesNotDenyAnEarlierTry(t *testing.T) {
 	t.Parallel()
-	m, ctx := nodetest.Running(t, 1)[0], nodetest.Context(t)
-	m.Serve()
-	other := larkcast.Key(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey))
-	remove := func() { must(t, m.SetMembers(larkcast.Members{Producers: []larkcast.Key{other}})) }
-	_, err := brokenOnce(t, m, true, remove).Publish(ctx, []byte("pay"), larkcast.NextSeq, time.Minute)
-	unknown, ok := errors.AsType[*UnknownError](err)
-	if !ok || errors.Is(err, larkcast.ErrNotListed) {
-		t.Fatalf("the retry gives %v", err)
-	}
-	again := larkcast.Draft{Body: []byte("pay"), RequestID: unknown.RequestID, Retry: true}
-	_, err = clientOf(t, m).PublishDraft(ctx, again, time.Minute)
-	if _, ok := errors.AsType[*UnknownError](err); !ok {
-		t.Errorf("a later retry gives %v", err)
-	}
-	_, err = clientOf(t, m).Publish(ctx, []byte("new"), larkcast.NextSeq, time.Minute)
-	if !errors.Is(err, larkcast.ErrNotListed) {
-		t.Errorf("a first try gives %v", err)
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		m, ctx := nodetest.Running(t, 1)[0], nodetest.Context(t)
+		m.Serve()
+		other := larkcast.Key(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey))
+		remove := func() { must(t, m.SetMembers(larkcast.Members{Producers: []larkcast.Key{other}})) }
+		_, err := brokenOnce(t, m, true, remove).Publish(ctx, []byte("pay"), larkcast.NextSeq, time.Minute)
+		unknown, ok := errors.AsType[*UnknownError](err)
+		if !ok || errors.Is(err, larkcast.ErrNotListed) {
+			t.Fatalf("the retry gives %v", err)
+		}
+		again := larkcast.Draft{Body: []byte("pay"), RequestID: unknown.RequestID, Retry: true}
+		_, err = clientOf(t, m).PublishDraft(ctx, again, time.Minute)
+		if _, ok := errors.AsType[*UnknownError](err); !ok {
+			t.Errorf("a later retry gives %v", err)
+		}
+		_, err = clientOf(t, m).Publish(ctx, []byte("new"), larkcast.NextSeq, time.Minute)
+		if !errors.Is(err, larkcast.ErrNotListed) {
+			t.Errorf("a first try gives %v", err)
+		}
+	})
 }

@@ -27,13 +27,12 @@ func limited(t *testing.T) (*nodetest.Member, func(head string) net.Conn) {
 
 // serve returns a function that sends the beginning of a request to a node, on a connection of its own.
 func serve(t *testing.T, m *nodetest.Member) func(head string) net.Conn {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
+	l := nodetest.Listen(t)
 	server := &http.Server{Handler: httpapi.New(m.Node, httpapi.Options{Metrics: http.NotFoundHandler()})}
 	go func() { _ = httpapi.Serve(server, l, httpapi.MaxConnections) }()
 	t.Cleanup(func() { server.Close() })
 	return func(head string) net.Conn {
-		c, err := net.Dial("tcp", l.Addr().String())
+		c, err := nodetest.Dial(t, l.Addr().String())
 		must(t, err)
 		t.Cleanup(func() { c.Close() })
 		_, _ = io.WriteString(c, head) // the server may have turned it away
@@ -66,104 +65,116 @@ func liveMiB() int {
 }
 
 func TestStalledUploadsTakeBoundedMemoryAndShutNobodyOut(t *testing.T) {
-	_, begin := limited(t)
-	body, before := nodetest.Random(larkcast.MaxBlockSize), liveMiB()
-	var last net.Conn
-	for range 30 {
-		last = begin(post(len(body)))
-		_, _ = last.Write(body[:len(body)-1]) // one that has had its turn is cut off
-	}
-	if grown := liveMiB() - before; grown > 100 {
-		t.Errorf("30 stalled uploads take %d MiB", grown)
-	}
-	answerOn(t, begin(post(5)+"small"), http.StatusOK)
-	time.Sleep(2100 * time.Millisecond)
-	answerOn(t, begin(post(len(body))+string(body)), http.StatusOK)
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		body, before := nodetest.Random(larkcast.MaxBlockSize), liveMiB()
+		var last net.Conn
+		for range 30 {
+			last = begin(post(len(body)))
+			_, _ = last.Write(body[:len(body)-1]) // one that has had its turn is cut off
+		}
+		if grown := liveMiB() - before; grown > 100 {
+			t.Errorf("30 stalled uploads take %d MiB", grown)
+		}
+		answerOn(t, begin(post(5)+"small"), http.StatusOK)
+		time.Sleep(2100 * time.Millisecond)
+		answerOn(t, begin(post(len(body))+string(body)), http.StatusOK)
+	})
 }
 
 func TestAnUploadWithNoRoomIsRefusedBeforeItsBody(t *testing.T) {
-	_, begin := limited(t)
-	statuses := make(chan int, 12)
-	for range cap(statuses) {
-		c := begin(post(larkcast.MaxBlockSize))
-		go func() {
-			if answer, err := http.ReadResponse(bufio.NewReader(c), nil); err == nil {
-				statuses <- answer.StatusCode
-				answer.Body.Close()
-			}
-		}()
-	}
-	if status := <-statuses; status != http.StatusTooManyRequests {
-		t.Fatal(status)
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		statuses := make(chan int, 12)
+		for range cap(statuses) {
+			c := begin(post(larkcast.MaxBlockSize))
+			go func() {
+				if answer, err := http.ReadResponse(bufio.NewReader(c), nil); err == nil {
+					statuses <- answer.StatusCode
+					answer.Body.Close()
+				}
+			}()
+		}
+		if status := <-statuses; status != http.StatusTooManyRequests {
+			t.Fatal(status)
+		}
+	})
 }
 
 func TestSlowReadersTakeLittleMemoryAndGetTheWholeBlock(t *testing.T) {
-	m, begin := limited(t)
-	body := nodetest.Random(larkcast.MaxBlockSize)
-	id := m.MustPublish(body)
-	before := liveMiB()
-	var readers []*http.Response
-	for range 30 {
-		answer, err := http.ReadResponse(bufio.NewReader(begin(fmt.Sprintf("GET /v1/blocks/%s/1 HTTP/1.1\r\nHost: node\r\n\r\n", id.Producer))), nil)
-		must(t, err)
-		defer answer.Body.Close()
-		readers = append(readers, answer) //nolint:bodyclose // closed when the test ends
-	}
-	if grown := liveMiB() - before; grown > 16 {
-		t.Errorf("30 slow readers take %d MiB", grown)
-	}
-	if got, err := io.ReadAll(readers[29].Body); err != nil || !bytes.Equal(got, body) {
-		t.Errorf("read %d bytes: %v", len(got), err)
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		m, begin := limited(t)
+		body := nodetest.Random(larkcast.MaxBlockSize)
+		id := m.MustPublish(body)
+		before := liveMiB()
+		var readers []*http.Response
+		for range 30 {
+			answer, err := http.ReadResponse(bufio.NewReader(begin(fmt.Sprintf("GET /v1/blocks/%s/1 HTTP/1.1\r\nHost: node\r\n\r\n", id.Producer))), nil)
+			must(t, err)
+			defer answer.Body.Close()
+			readers = append(readers, answer) //nolint:bodyclose // closed when the test ends
+		}
+		if grown := liveMiB() - before; grown > 16 {
+			t.Errorf("30 slow readers take %d MiB", grown)
+		}
+		if got, err := io.ReadAll(readers[29].Body); err != nil || !bytes.Equal(got, body) {
+			t.Errorf("read %d bytes: %v", len(got), err)
+		}
+	})
 }
 
 func TestLongHeadersAreServedButFewAtATime(t *testing.T) {
-	_, begin := limited(t)
-	long := "GET /readyz HTTP/1.1\r\nHost: node\r\nFiller: " + strings.Repeat("x", 33<<10)
-	for range 40 {
-		c := begin(long + "\r\nConnection: close\r\n\r\n")
-		answerOn(t, c, http.StatusOK)
-		_, _ = io.ReadAll(c)
-	}
-	ended := make(chan struct{}, 17)
-	for range cap(ended) {
-		c := begin(long)
-		must(t, c.SetReadDeadline(time.Now().Add(5*time.Second)))
-		go func() {
-			if n, _ := c.Read(make([]byte, 1)); n > 0 {
-				ended <- struct{}{}
-			}
-		}()
-	}
-	select {
-	case <-ended:
-	case <-nodetest.Context(t).Done():
-		t.Fatal("none of 17 stalled long requests was turned away")
-	}
-	answerOn(t, begin("GET /readyz HTTP/1.1\r\nHost: node\r\n\r\n"), http.StatusOK)
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		long := "GET /readyz HTTP/1.1\r\nHost: node\r\nFiller: " + strings.Repeat("x", 33<<10)
+		for range 40 {
+			c := begin(long + "\r\nConnection: close\r\n\r\n")
+			answerOn(t, c, http.StatusOK)
+			_, _ = io.ReadAll(c)
+		}
+		ended := make(chan struct{}, 17)
+		for range cap(ended) {
+			c := begin(long)
+			must(t, c.SetReadDeadline(time.Now().Add(5*time.Second)))
+			go func() {
+				if n, _ := c.Read(make([]byte, 1)); n > 0 {
+					ended <- struct{}{}
+				}
+			}()
+		}
+		select {
+		case <-ended:
+		case <-nodetest.Context(t).Done():
+			t.Fatal("none of 17 stalled long requests was turned away")
+		}
+		answerOn(t, begin("GET /readyz HTTP/1.1\r\nHost: node\r\n\r\n"), http.StatusOK)
+	})
 }
 
 func TestAPublisherThatHalfClosesIsToldItsNumber(t *testing.T) {
-	_, begin := limited(t)
-	for seq := 1; seq <= 20; seq++ {
-		c := begin(post(2) + fmt.Sprintf("%02d", seq))
-		must(t, c.(*net.TCPConn).CloseWrite())
-		answer, err := io.ReadAll(c)
-		if err != nil || !strings.Contains(string(answer), fmt.Sprintf(`"seq":%d,`, seq)) {
-			t.Fatalf("%v: %s", err, answer)
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		for seq := 1; seq <= 20; seq++ {
+			c := begin(post(2) + fmt.Sprintf("%02d", seq))
+			must(t, nodetest.CloseWrite(c))
+			answer, err := io.ReadAll(c)
+			if err != nil || !strings.Contains(string(answer), fmt.Sprintf(`"seq":%d,`, seq)) {
+				t.Fatalf("%v: %s", err, answer)
+			}
 		}
-	}
+	})
 }
 
 // The first try's last byte is held back, as a busy node or a slow path would.
 func TestATryThatItsRetryOvertakesMakesNoSecondBlock(t *testing.T) {
-	_, begin := limited(t)
-	first := begin(post(2) + "a")
-	answerOn(t, begin(post(2)+"ab"), http.StatusOK)
-	_, err := io.WriteString(first, "b")
-	must(t, errors.Join(err, first.(*net.TCPConn).CloseWrite()))
-	if answer, _ := io.ReadAll(first); strings.Contains(string(answer), `"seq":2,`) {
-		t.Error("the first try has made a second block")
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		first := begin(post(2) + "a")
+		answerOn(t, begin(post(2)+"ab"), http.StatusOK)
+		_, err := io.WriteString(first, "b")
+		must(t, errors.Join(err, nodetest.CloseWrite(first)))
+		if answer, _ := io.ReadAll(first); strings.Contains(string(answer), `"seq":2,`) {
+			t.Error("the first try has made a second block")
+		}
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -29,31 +28,35 @@ func (s stoppingSigner) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, erro
 }
 
 func TestAVoteThatTheServersEndCutsShortIsAnsweredStopping(t *testing.T) {
-	server, stop := context.WithCancel(t.Context())
-	defer stop()
-	network := nodetest.New(t, 1)
-	signer := stoppingSigner{ed25519.NewKeyFromSeed(nodetest.Random(32)), stop, t.Context()}
-	key := larkcast.Key(signer.Public().(ed25519.PublicKey))
-	network.Members[0].Config.Signers, network.Network.Voters = []crypto.Signer{signer}, []larkcast.Key{key}
-	network.Write()
-	answer := httptest.NewRecorder()
-	request := httptest.NewRequestWithContext(server, http.MethodPost, "/v1/votes?voter="+key.String(), strings.NewReader("aye"))
-	network.StartAll()[0].Serve().ServeHTTP(answer, request)
-	if answer.Code != http.StatusServiceUnavailable || !strings.Contains(answer.Body.String(), `"stopping"`) {
-		t.Errorf("got %d: %s", answer.Code, answer.Body)
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		server, stop := context.WithCancel(t.Context())
+		defer stop()
+		network := nodetest.New(t, 1)
+		signer := stoppingSigner{ed25519.NewKeyFromSeed(nodetest.Random(32)), stop, t.Context()}
+		key := larkcast.Key(signer.Public().(ed25519.PublicKey))
+		network.Members[0].Config.Signers, network.Network.Voters = []crypto.Signer{signer}, []larkcast.Key{key}
+		network.Write()
+		answer := httptest.NewRecorder()
+		request := httptest.NewRequestWithContext(server, http.MethodPost, "/v1/votes?voter="+key.String(), strings.NewReader("aye"))
+		network.StartAll()[0].Serve().ServeHTTP(answer, request)
+		if answer.Code != http.StatusServiceUnavailable || !strings.Contains(answer.Body.String(), `"stopping"`) {
+			t.Errorf("got %d: %s", answer.Code, answer.Body)
+		}
+	})
 }
 
 func TestAVoteIsNotCastOnceItsClientHasClosedTheRequest(t *testing.T) {
-	network, called := nodetest.New(t, 1), make(chan struct{})
-	signer := stoppingSigner{ed25519.NewKeyFromSeed(nodetest.Random(32)), func() { close(called) }, t.Context()}
-	key := larkcast.Key(signer.Public().(ed25519.PublicKey))
-	network.Members[0].Config.Signers, network.Network.Voters = []crypto.Signer{signer}, []larkcast.Key{key}
-	network.Write()
-	c := serve(t, network.StartAll()[0])(request("POST /v1/votes?voter="+key.String(), "aye"))
-	<-called
-	must(t, c.(*net.TCPConn).CloseWrite())
-	answerOn(t, c, http.StatusTooManyRequests)
+	nodetest.Virtual(t, func(t *testing.T) {
+		network, called := nodetest.New(t, 1), make(chan struct{})
+		signer := stoppingSigner{ed25519.NewKeyFromSeed(nodetest.Random(32)), func() { close(called) }, t.Context()}
+		key := larkcast.Key(signer.Public().(ed25519.PublicKey))
+		network.Members[0].Config.Signers, network.Network.Voters = []crypto.Signer{signer}, []larkcast.Key{key}
+		network.Write()
+		c := serve(t, network.StartAll()[0])(request("POST /v1/votes?voter="+key.String(), "aye"))
+		<-called
+		must(t, nodetest.CloseWrite(c))
+		answerOn(t, c, http.StatusTooManyRequests)
+	})
 }
 
 type failingSigner struct {
@@ -65,19 +68,23 @@ func (s failingSigner) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error
 
 func TestASignersOwnTimeoutIsBlamedOnTheSigner(t *testing.T) {
 	t.Parallel()
-	for _, cause := range []error{context.DeadlineExceeded, context.Canceled} {
-		network := nodetest.New(t, 1)
-		signer := failingSigner{network.ListProducers(1)[0], cause}
-		key := larkcast.Key(signer.Public().(ed25519.PublicKey))
-		network.Members[0].Config.Signers, network.Network.Voters = []crypto.Signer{signer}, []larkcast.Key{key}
-		network.Write()
-		c := newCaller(t, network.StartAll()[0])
-		c.refused("POST /v1/blocks?producer="+key.String(), "one", 503, "signer_failed")
-		c.refused("POST /v1/votes?voter="+key.String(), "aye", 503, "signer_failed")
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		for _, cause := range []error{context.DeadlineExceeded, context.Canceled} {
+			network := nodetest.New(t, 1)
+			signer := failingSigner{network.ListProducers(1)[0], cause}
+			key := larkcast.Key(signer.Public().(ed25519.PublicKey))
+			network.Members[0].Config.Signers, network.Network.Voters = []crypto.Signer{signer}, []larkcast.Key{key}
+			network.Write()
+			c := newCaller(t, network.StartAll()[0])
+			c.refused("POST /v1/blocks?producer="+key.String(), "one", 503, "signer_failed")
+			c.refused("POST /v1/votes?voter="+key.String(), "aye", 503, "signer_failed")
+		}
+	})
 }
 
 func TestTheLongestWaitIsNoTimeout(t *testing.T) {
 	t.Parallel()
-	equal(t, newCaller(t, nodetest.Running(t, 1)[0]).json("POST /v1/blocks?wait=2562047h47m16s", "one", 200)["seq"], 1)
+	nodetest.Virtual(t, func(t *testing.T) {
+		equal(t, newCaller(t, nodetest.Running(t, 1)[0]).json("POST /v1/blocks?wait=2562047h47m16s", "one", 200)["seq"], 1)
+	})
 }

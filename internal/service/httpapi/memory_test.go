@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larkcast/larkcast"
@@ -50,73 +51,83 @@ func allocatedMiB() uint64 {
 }
 
 func TestAListOfEmptyEntriesIsRefusedBeforeItTakesMemory(t *testing.T) {
-	_, begin := limited(t)
-	for _, text := range []string{
-		request("POST /v1/events/blocks", `{"positions":[`+strings.Repeat("{},", 1<<20)+`{}]}`),
-		request("PUT /v1/members", `{"voters":[],"producers":[`+strings.Repeat("null,", 1<<20)+`null]}`),
-	} {
-		before := allocatedMiB()
-		answerOn(t, begin(text), http.StatusBadRequest)
-		if took := allocatedMiB() - before; took > 30 {
-			t.Errorf("%.22s took %d MiB", text, took)
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		for _, text := range []string{
+			request("POST /v1/events/blocks", `{"positions":[`+strings.Repeat("{},", 1<<20)+`{}]}`),
+			request("PUT /v1/members", `{"voters":[],"producers":[`+strings.Repeat("null,", 1<<20)+`null]}`),
+		} {
+			before := allocatedMiB()
+			answerOn(t, begin(text), http.StatusBadRequest)
+			if took := allocatedMiB() - before; took > 30 {
+				t.Errorf("%.22s took %d MiB", text, took)
+			}
 		}
-	}
+	})
 }
 
 func TestStreamsShareABoundOnPositionsOfUnknownProducers(t *testing.T) {
-	_, begin := limited(t)
-	text := request("POST /v1/events/blocks", placeOf(t, 20_000))
-	first := begin(text)
-	if statusOn(t, first) != http.StatusOK || statusOn(t, begin(text)) != http.StatusOK {
-		t.Fatal("two such streams fit")
-	}
-	if status := statusOn(t, begin(text)); status != http.StatusTooManyRequests {
-		t.Fatalf("the third got %d", status)
-	}
-	if status := statusOn(t, begin(request("POST /v1/events/blocks", placeOf(t, 50)))); status != http.StatusOK {
-		t.Fatalf("an ordinary stream got %d", status)
-	}
-	first.Close()
-	for patience := time.Now().Add(30 * time.Second); statusOn(t, begin(text)) != http.StatusOK; {
-		if time.Now().After(patience) {
-			t.Fatal("a stream that ended has kept its share")
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		text := request("POST /v1/events/blocks", placeOf(t, 20_000))
+		first := begin(text)
+		if statusOn(t, first) != http.StatusOK || statusOn(t, begin(text)) != http.StatusOK {
+			t.Fatal("two such streams fit")
 		}
-	}
+		if status := statusOn(t, begin(text)); status != http.StatusTooManyRequests {
+			t.Fatalf("the third got %d", status)
+		}
+		if status := statusOn(t, begin(request("POST /v1/events/blocks", placeOf(t, 50)))); status != http.StatusOK {
+			t.Fatalf("an ordinary stream got %d", status)
+		}
+		first.Close()
+		for patience := time.Now().Add(30 * time.Second); statusOn(t, begin(text)) != http.StatusOK; {
+			if time.Now().After(patience) {
+				t.Fatal("a stream that ended has kept its share")
+			}
+		}
+	})
 }
 
 func TestAPlaceHoldsAPositionForEachMember(t *testing.T) {
-	_, begin := limited(t)
-	// The consumer is looked for once the place has been read.
-	answerOn(t, begin(request("POST /v1/events/blocks?consumer=nobody", placeOf(t, larkcast.MaxMembers))), http.StatusNotFound)
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		// The consumer is looked for once the place has been read.
+		answerOn(t, begin(request("POST /v1/events/blocks?consumer=nobody", placeOf(t, larkcast.MaxMembers))), http.StatusNotFound)
+	})
 }
 
 func TestABatchIsChargedForItsVotesAndNotOnlyForItsBytes(t *testing.T) {
-	_, begin := limited(t)
-	for range 3 { // These take half of the memory.
-		_, _ = begin(post(larkcast.MaxBlockSize)).Write(make([]byte, 8<<20))
-	}
-	tiny := `{"votes":[` + strings.Repeat(`"AA==",`, 500_000) + `""]}`
-	answerOn(t, begin(request("POST /v1/votes/batch", tiny)), http.StatusTooManyRequests)
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		for range 3 { // These take half of the memory.
+			_, _ = begin(post(larkcast.MaxBlockSize)).Write(make([]byte, 8<<20))
+		}
+		tiny := `{"votes":[` + strings.Repeat(`"AA==",`, 500_000) + `""]}`
+		answerOn(t, begin(request("POST /v1/votes/batch", tiny)), http.StatusTooManyRequests)
+	})
 }
 
 func TestAnUploadThatGivesWayIsToldToTryAgain(t *testing.T) {
-	_, begin := limited(t)
-	answers := make(chan int, 5)
-	for range cap(answers) {
-		c := begin(post(larkcast.MaxBlockSize))
-		_, _ = c.Write(make([]byte, 8<<20))
-		go func() {
-			if answer, err := http.ReadResponse(bufio.NewReader(c), nil); err == nil {
-				answers <- answer.StatusCode
-				answer.Body.Close()
-			}
-		}()
-	}
-	time.Sleep(2100 * time.Millisecond)
-	begin(post(larkcast.MaxBlockSize))
-	if status := <-answers; status != http.StatusTooManyRequests {
-		t.Fatal(status)
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		answers := make(chan int, 5)
+		for range cap(answers) {
+			c := begin(post(larkcast.MaxBlockSize))
+			_, _ = c.Write(make([]byte, 8<<20))
+			go func() {
+				if answer, err := http.ReadResponse(bufio.NewReader(c), nil); err == nil {
+					answers <- answer.StatusCode
+					answer.Body.Close()
+				}
+			}()
+		}
+		time.Sleep(2100 * time.Millisecond)
+		begin(post(larkcast.MaxBlockSize))
+		if status := <-answers; status != http.StatusTooManyRequests {
+			t.Fatal(status)
+		}
+	})
 }
 
 // stalledWriter is a client that reads no answer until it is let go.
@@ -134,75 +145,81 @@ func (w stalledWriter) Write(b []byte) (int, error) {
 }
 
 func TestLargeAnswersThatAreNotReadShareABound(t *testing.T) {
-	network := nodetest.New(t, 1)
-	network.ListProducers(20_000)
-	m := network.Members[0].Start()
-	api, release := m.Serve(), make(chan struct{})
-	var clients sync.WaitGroup
-	defer clients.Wait()
-	defer close(release)
-	get := func(path string) int {
-		w := stalledWriter{httptest.NewRecorder(), make(chan int), release}
-		clients.Go(func() { api.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil)) })
-		return <-w.status
-	}
-	for sent := 0; get("/v1/members") == http.StatusOK; sent++ {
-		if sent > 60 {
-			t.Fatal("over 80 MB of answers are waiting to be read")
+	nodetest.Virtual(t, func(t *testing.T) {
+		network := nodetest.New(t, 1)
+		network.ListProducers(20_000)
+		m := network.Members[0].Start()
+		api, release := m.Serve(), make(chan struct{})
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		defer close(release)
+		get := func(path string) int {
+			w := stalledWriter{httptest.NewRecorder(), make(chan int), release}
+			clients.Go(func() { api.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil)) })
+			return <-w.status
 		}
-	}
-	if status := get("/v1/status"); status != http.StatusOK {
-		t.Errorf("a small answer got %d", status)
-	}
+		for sent := 0; get("/v1/members") == http.StatusOK; sent++ {
+			if sent > 60 {
+				t.Fatal("over 80 MB of answers are waiting to be read")
+			}
+		}
+		if status := get("/v1/status"); status != http.StatusOK {
+			t.Errorf("a small answer got %d", status)
+		}
+	})
 }
 
 func TestRepeatedCreationsOfALargeConsumerShareTheBoundOnAnswers(t *testing.T) {
-	api, release := nodetest.New(t, 1).Members[0].Start().Serve(), make(chan struct{})
-	var clients sync.WaitGroup
-	defer clients.Wait()
-	defer close(release)
-	put := func(name string, producers int) int {
-		w := stalledWriter{httptest.NewRecorder(), make(chan int), release}
-		r := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/v1/consumers/"+name, strings.NewReader(placeOf(t, producers)))
-		clients.Go(func() { api.ServeHTTP(w, r) })
-		return <-w.status
-	}
-	status := put("large", 20_000)
-	for sent := 0; status == http.StatusOK && sent < 40; sent++ {
-		status = put("large", 0)
-	}
-	if status != http.StatusTooManyRequests {
-		t.Fatalf("with over 70 MB of answers waiting to be read, a repeat got %d", status)
-	}
-	if status := put("new", 20_000); status != http.StatusOK {
-		t.Errorf("a consumer was created, and the answer was %d", status)
-	}
-	for range 2 {
-		if status := put("small", 10); status != http.StatusOK {
-			t.Errorf("a small consumer got %d", status)
+	nodetest.Virtual(t, func(t *testing.T) {
+		api, release := nodetest.New(t, 1).Members[0].Start().Serve(), make(chan struct{})
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		defer close(release)
+		put := func(name string, producers int) int {
+			w := stalledWriter{httptest.NewRecorder(), make(chan int), release}
+			r := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/v1/consumers/"+name, strings.NewReader(placeOf(t, producers)))
+			clients.Go(func() { api.ServeHTTP(w, r) })
+			return <-w.status
 		}
-	}
+		status := put("large", 20_000)
+		for sent := 0; status == http.StatusOK && sent < 40; sent++ {
+			status = put("large", 0)
+		}
+		if status != http.StatusTooManyRequests {
+			t.Fatalf("with over 70 MB of answers waiting to be read, a repeat got %d", status)
+		}
+		if status := put("new", 20_000); status != http.StatusOK {
+			t.Errorf("a consumer was created, and the answer was %d", status)
+		}
+		for range 2 {
+			if status := put("small", 10); status != http.StatusOK {
+				t.Errorf("a small consumer got %d", status)
+			}
+		}
+	})
 }
 
 func TestStreamsOfALargeConsumerTakeLittleMemoryBeforeTheyAreRefused(t *testing.T) {
-	_, begin := limited(t)
-	if status := statusOn(t, begin(request("PUT /v1/consumers/large", placeOf(t, 30_000)))); status != http.StatusOK {
-		t.Fatal(status)
-	}
-	before := liveMiB()
-	most := before
-	var streams []net.Conn
-	for range 80 {
-		streams = append(streams, begin(request("GET /v1/events/blocks?consumer=large", "")))
-	}
-	for _, c := range streams {
-		statusOn(t, c)
-		most = max(most, liveMiB())
-	}
-	t.Logf("the streams took %d MiB", most-before)
-	if most-before > 180 {
-		t.Error("one stream needs about 20 MiB, and the others were refused")
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		if status := statusOn(t, begin(request("PUT /v1/consumers/large", placeOf(t, 30_000)))); status != http.StatusOK {
+			t.Fatal(status)
+		}
+		before := liveMiB()
+		most := before
+		var streams []net.Conn
+		for range 80 {
+			streams = append(streams, begin(request("GET /v1/events/blocks?consumer=large", "")))
+		}
+		for _, c := range streams {
+			statusOn(t, c)
+			most = max(most, liveMiB())
+		}
+		t.Logf("the streams took %d MiB", most-before)
+		if most-before > 180 {
+			t.Error("one stream needs about 20 MiB, and the others were refused")
+		}
+	})
 }
 
 // unreadStreamKiB returns the memory of a stream of votes whose reader has fallen behind.
@@ -212,34 +229,44 @@ func unreadStreamKiB(t *testing.T) int {
 	answerOn(t, begin(request("POST /v1/votes/batch", votes)), http.StatusAccepted)
 	const streams = 200
 	before := liveMiB()
+	buffers := 0
 	for range streams {
-		_, err := io.ReadFull(begin(request("GET /v1/events/votes?window=true", "")), make([]byte, 1000))
+		c := begin(request("GET /v1/events/votes?window=true", ""))
+		_, err := io.ReadFull(c, make([]byte, 1000))
 		must(t, err)
+		synctest.Wait()
+		buffers += nodetest.BufferBytes(c)
 	}
-	return (liveMiB() - before) << 10 / streams
+	return ((liveMiB()-before)<<10 - buffers>>10) / streams
 }
 
 func TestUnreadStreamsOnBothListenersFitTheStatedMemory(t *testing.T) {
-	const leftMiB = 100 // by publishers, uploads, answers and consumers at their limits
-	if took := 2 * httpapi.MaxConnections * unreadStreamKiB(t) >> 10; took > leftMiB {
-		t.Errorf("two listeners full of streams would take %d MiB", took)
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		const leftMiB = 100 // by publishers, uploads, answers and consumers at their limits
+		if took := 2 * httpapi.MaxConnections * unreadStreamKiB(t) >> 10; took > leftMiB {
+			t.Errorf("two listeners full of streams would take %d MiB", took)
+		}
+	})
 }
 
 func TestStreamsOfVotesThatAreNotReadTakeLittleMemory(t *testing.T) {
-	each := unreadStreamKiB(t)
-	t.Logf("each stream takes %d KiB", each)
-	if each > 120 {
-		t.Error("a listener full of them would take a quarter of the stated memory")
-	}
+	nodetest.Virtual(t, func(t *testing.T) {
+		each := unreadStreamKiB(t)
+		t.Logf("each stream takes %d KiB", each)
+		if each > 120 {
+			t.Error("a listener full of them would take a quarter of the stated memory")
+		}
+	})
 }
 
 func TestSmallBodiesOfUnknownLengthTakeLittleRoom(t *testing.T) {
-	_, begin := limited(t)
-	const head = "POST /v1/consumers/nobody/ack HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n"
-	for i := range 8 {
-		if status := statusOn(t, begin(head)); status != http.StatusContinue {
-			t.Fatalf("request %d got %d", i, status)
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		const head = "POST /v1/consumers/nobody/ack HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n"
+		for i := range 8 {
+			if status := statusOn(t, begin(head)); status != http.StatusContinue {
+				t.Fatalf("request %d got %d", i, status)
+			}
 		}
-	}
+	})
 }

@@ -21,14 +21,16 @@ var twoTransactions = `{"transactions": [{"data": "YQ=="}, {"data": "YQ==", "id"
 
 func TestASidecarFillsThePool(t *testing.T) {
 	t.Parallel()
-	newCaller(t, nodetest.Running(t, 1)[0]).refused("POST /v1/pool", twoTransactions, http.StatusBadRequest, "invalid")
-	c := newCaller(t, pooling(t))
-	for _, bad := range []string{``, `null`, `{}`, `"YQ=="`, `{"data": "?"}`, `{"data": "Yg==", "id": "ab"}`, `{"data": "Yg==", "hash": ""}`} {
-		c.refused("POST /v1/pool", `{"transactions": [`+bad+`]}`, http.StatusBadRequest, "invalid")
-	}
-	c.call("POST /v1/pool", twoTransactions, http.StatusNoContent)
-	equal(t, c.json("GET /v1/status", "", http.StatusOK)["pool"],
-		object{"transactions": 2, "bytes": 602, "limit": float64(larkcast.MinPoolSize), "added": 2, "dropped": 0})
+	nodetest.Virtual(t, func(t *testing.T) {
+		newCaller(t, nodetest.Running(t, 1)[0]).refused("POST /v1/pool", twoTransactions, http.StatusBadRequest, "invalid")
+		c := newCaller(t, pooling(t))
+		for _, bad := range []string{``, `null`, `{}`, `"YQ=="`, `{"data": "?"}`, `{"data": "Yg==", "id": "ab"}`, `{"data": "Yg==", "hash": ""}`} {
+			c.refused("POST /v1/pool", `{"transactions": [`+bad+`]}`, http.StatusBadRequest, "invalid")
+		}
+		c.call("POST /v1/pool", twoTransactions, http.StatusNoContent)
+		equal(t, c.json("GET /v1/status", "", http.StatusOK)["pool"],
+			object{"transactions": 2, "bytes": 602, "limit": float64(larkcast.MinPoolSize), "added": 2, "dropped": 0})
+	})
 }
 
 func FuzzPoolBatchesAndForms(f *testing.F) {

@@ -15,14 +15,13 @@ const withToken = "Authorization: Bearer " + token + "\r\n"
 
 // guarded serves a node on TCP to holders of the token, and returns a way to begin a request for /readyz.
 func guarded(t *testing.T, connections int) func(headers string) net.Conn {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
+	l := nodetest.Listen(t)
 	api := httpapi.New(nodetest.Running(t, 1)[0].Node, httpapi.Options{Metrics: http.NotFoundHandler()})
 	server := &http.Server{Handler: httpapi.RequireToken(token, api)}
 	go func() { _ = httpapi.Serve(server, l, connections) }()
 	t.Cleanup(func() { server.Close() })
 	return func(headers string) net.Conn {
-		c, err := net.Dial("tcp", l.Addr().String())
+		c, err := nodetest.Dial(t, l.Addr().String())
 		must(t, err)
 		t.Cleanup(func() { c.Close() })
 		_, _ = io.WriteString(c, "GET /readyz HTTP/1.1\r\nHost: node\r\n"+headers) // the server may have turned it away
@@ -36,23 +35,28 @@ func TestClientsWithNoTokenShutNobodyOut(t *testing.T) {
 		"idle": "\r\n", "in their headers": "", "in long headers": long, "in their bodies": "Content-Length: 10\r\n\r\n",
 	} {
 		t.Run(name, func(t *testing.T) {
-			begin := guarded(t, 40)
-			earlier := begin(withToken + "\r\n")
-			answerOn(t, earlier, http.StatusOK)
-			for range 100 {
-				begin(stall)
-			}
-			answerOn(t, begin(withToken+"\r\n"), http.StatusOK)
-			_, _ = io.WriteString(earlier, "GET /readyz HTTP/1.1\r\nHost: node\r\n"+withToken+"\r\n")
-			answerOn(t, earlier, http.StatusOK)
+			t.Parallel()
+			nodetest.Virtual(t, func(t *testing.T) {
+				begin := guarded(t, 40)
+				earlier := begin(withToken + "\r\n")
+				answerOn(t, earlier, http.StatusOK)
+				for range 100 {
+					begin(stall)
+				}
+				answerOn(t, begin(withToken+"\r\n"), http.StatusOK)
+				_, _ = io.WriteString(earlier, "GET /readyz HTTP/1.1\r\nHost: node\r\n"+withToken+"\r\n")
+				answerOn(t, earlier, http.StatusOK)
+			})
 		})
 	}
 }
 
 func TestAConnectionBeyondThoseWithTheTokenIsRefused(t *testing.T) {
-	begin := guarded(t, 3)
-	for range 3 {
-		answerOn(t, begin(withToken+"\r\n"), http.StatusOK)
-	}
-	answerOn(t, begin(withToken+"\r\n"), http.StatusTooManyRequests)
+	nodetest.Virtual(t, func(t *testing.T) {
+		begin := guarded(t, 3)
+		for range 3 {
+			answerOn(t, begin(withToken+"\r\n"), http.StatusOK)
+		}
+		answerOn(t, begin(withToken+"\r\n"), http.StatusTooManyRequests)
+	})
 }

@@ -10,27 +10,31 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
 
 func TestABacklogOfVotesLeavesInFullWrites(t *testing.T) {
 	for _, size := range []int{1, 32, 128, larkcast.MaxVoteSize} {
 		t.Run(fmt.Sprint(size, " bytes"), func(t *testing.T) {
-			_, begin := limited(t)
-			var batch httpapi.VoteBatch
-			for i := range byte(250) {
-				batch.Votes = append(batch.Votes, bytes.Repeat([]byte{i}, size))
-			}
-			body, err := json.Marshal(batch)
-			must(t, err)
-			live := begin(request("GET /v1/events/votes?window=true", ""))
-			answerOn(t, begin(request("POST /v1/votes/batch", string(body))), http.StatusAccepted)
-			votesByChunk(t, live, len(batch.Votes)) // now the node has delivered them all
+			t.Parallel()
+			nodetest.Virtual(t, func(t *testing.T) {
+				_, begin := limited(t)
+				var batch httpapi.VoteBatch
+				for i := range byte(250) {
+					batch.Votes = append(batch.Votes, bytes.Repeat([]byte{i}, size))
+				}
+				body, err := json.Marshal(batch)
+				must(t, err)
+				live := begin(request("GET /v1/events/votes?window=true", ""))
+				answerOn(t, begin(request("POST /v1/votes/batch", string(body))), http.StatusAccepted)
+				votesByChunk(t, live, len(batch.Votes)) // now the node has delivered them all
 
-			counts := votesByChunk(t, begin(request("GET /v1/events/votes?window=true", "")), len(batch.Votes))
-			if most := 1 + len(batch.Votes)*(size+100)/(32<<10); len(counts) > most {
-				t.Errorf("the writes held %v votes", counts)
-			}
+				counts := votesByChunk(t, begin(request("GET /v1/events/votes?window=true", "")), len(batch.Votes))
+				if most := 1 + len(batch.Votes)*(size+100)/(32<<10); len(counts) > most {
+					t.Errorf("the writes held %v votes", counts)
+				}
+			})
 		})
 	}
 }

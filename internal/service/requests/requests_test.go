@@ -107,30 +107,34 @@ func askArchive(t *testing.T, m *nodetest.Member, id larkcast.BlockID) (string, 
 }
 
 func TestARequestStartsNoSearchForARejectedVersion(t *testing.T) {
-	archive, producer := nodetest.NewRejection(t)
-	archive.AwaitBlock("good")
-	junk, err := producer.PublishDraft(nodetest.Context(t), larkcast.Draft{Seq: 2, Replace: true, Label: "bad", Body: []byte("junk")})
-	nodetest.Must(t, err)
-	var got string
-	nodetest.Until(t, "the archive answers", func() bool {
-		got, err = askArchive(t, archive, junk)
-		return err == nil
+	nodetest.Virtual(t, func(t *testing.T) {
+		archive, producer := nodetest.NewRejection(t)
+		archive.AwaitBlock("good")
+		junk, err := producer.PublishDraft(nodetest.Context(t), larkcast.Draft{Seq: 2, Replace: true, Label: "bad", Body: []byte("junk")})
+		nodetest.Must(t, err)
+		var got string
+		nodetest.Until(t, "the archive answers", func() bool {
+			got, err = askArchive(t, archive, junk)
+			return err == nil
+		})
+		if got != "" {
+			t.Errorf("it has fetched %q", got)
+		}
 	})
-	if got != "" {
-		t.Errorf("it has fetched %q", got)
-	}
 }
 
 func TestAnArchiveAnswersAReplacedNumberWithTheVersionThatStands(t *testing.T) {
-	m := nodetest.Running(t, 1)[0]
-	old := m.MustPublish([]byte("old"))
-	_, err := m.PublishDraft(nodetest.Context(t), larkcast.Draft{Seq: 1, Replace: true, Body: []byte("new")})
-	nodetest.Must(t, err)
-	for want, id := range map[string]larkcast.BlockID{"old": old, "new": {Producer: old.Producer, Seq: 1}} {
-		if got, err := askArchive(t, m, id); got != want || err != nil {
-			t.Errorf("the answer is %q, %v, want %q", got, err, want)
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.Running(t, 1)[0]
+		old := m.MustPublish([]byte("old"))
+		_, err := m.PublishDraft(nodetest.Context(t), larkcast.Draft{Seq: 1, Replace: true, Body: []byte("new")})
+		nodetest.Must(t, err)
+		for want, id := range map[string]larkcast.BlockID{"old": old, "new": {Producer: old.Producer, Seq: 1}} {
+			if got, err := askArchive(t, m, id); got != want || err != nil {
+				t.Errorf("the answer is %q, %v, want %q", got, err, want)
+			}
 		}
-	}
+	})
 }
 
 // FuzzArchive checks that a request gets the block that it names, nothing, or an error.

@@ -37,7 +37,7 @@ type cluster struct {
 	dir       string
 	release   string // the earlier release that the act begins with, if any
 	ancient   bool   // that is the first one
-	sameWire  bool   // it speaks today's wire protocol, so nodes can be upgraded one at a time
+	sameWire  bool   // today's nodes take it as a peer, so nodes can be upgraded one at a time
 	seed      uint64
 	rng       *rand.Rand // for the scenes' goroutine only
 	nodes     []*node

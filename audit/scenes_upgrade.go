@@ -79,7 +79,7 @@ func (c *cluster) oldFolders() {
 	if c.sameWire {
 		return
 	}
-	// A new node that reaches only a release of another protocol is not ready, and confirms nothing for it.
+	// A new node that reaches only a release that it refuses is not ready, and confirms nothing for it.
 	members, _ := c.drawReleased(2)
 	c.raise(0)
 	n := c.nodes[1]

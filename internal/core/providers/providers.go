@@ -25,8 +25,6 @@ import (
 const (
 	// holders is how many of the closest nodes keep a service's records.
 	holders = 8
-	// A service has up to maxPlaces, which the golden ratio spreads evenly. A search ends at one that brings its holders to askedHolders.
-	maxPlaces, placeStride, askedHolders = 16, 0x9e3779b97f4a7c15, 2
 	// A provider tells them after firstPause, and then at doubling pauses of up to renewEvery, since a young node knows little.
 	firstPause, renewEvery = time.Second, 10 * time.Minute
 	// One peer is heard at peerRate messages a second, after peerBurst. All answers take answerShare of the uplink.
@@ -115,37 +113,13 @@ func (d *Directory) announce(o *offer) {
 	o.pause = min(2*o.pause, renewEvery)
 	w := &watch{Directory: d, offer: o}
 	o.watch = w
-	d.findHolders(o.service, holders, func(found []*peer.Peer) {
+	d.Overlay.Lookup(o.service, holders, func(found []*peer.Peer) {
 		for _, p := range found {
 			d.Uplink.Send(p, wire.Control, &wire.Provide{Service: o.service})
 			w.holders = append(w.holders, p.Key)
 		}
-	}, w.rest)
-}
-
-// findHolders passes on the nodes that keep a service's records, as it finds them, and then calls done. While nodes that are too old
-// for that leave it with too few, it goes on to further places, which every node derives alike.
-func (d *Directory) findHolders(service uint64, enough int, each func([]*peer.Peer), done func()) {
-	var all []*peer.Peer
-	var visit func(place uint64)
-	visit = func(place uint64) {
-		d.Overlay.Lookup(service+place*placeStride, holders, func(closest []*peer.Peer) {
-			before, tooOld := len(all), false
-			for _, p := range closest {
-				if !p.Abilities.Reads(wire.TypeProvide) {
-					tooOld = true
-				} else if !slices.Contains(all, p) {
-					all = append(all, p)
-				}
-			}
-			if each(all[before:]); tooOld && len(closest) == holders && len(all) < enough && place+1 < maxPlaces {
-				visit(place + 1)
-			} else {
-				done()
-			}
-		})
-	}
-	visit(0)
+		w.rest()
+	})
 }
 
 // Handle takes one of the directory's messages, and passes over others.

@@ -127,28 +127,6 @@ func TestTheProvidersOfAPopularServiceLeaveItsHoldersAlone(t *testing.T) {
 	}
 }
 
-func TestAProviderIsFoundThoughTheClosestNodesAreTooOld(t *testing.T) {
-	w := meshtest.New()
-	nodes := grow(w, 60)
-	w.Run(10 * time.Second)
-	distance := func(n *node) uint64 { return n.Key.ID().Top() ^ hash("rare") }
-	slices.SortFunc(nodes, func(a, b *node) int { return cmp.Compare(distance(a), distance(b)) })
-	for _, n := range nodes {
-		age := func(p *peer.Peer) {
-			if p.ID.Top()^hash("rare") < distance(nodes[12]) {
-				p.Abilities.Types[wire.TypeProvide/8] = 0
-			}
-		}
-		n.Overlay.EachPeer(age)
-		n.Register(mesh.Service{Renewed: age})
-	}
-	nodes[59].offer("rare")
-	w.Run(5 * time.Second)
-	for _, n := range nodes[30:50] {
-		n.wantFound(t, w, "rare", nodes[59].Key)
-	}
-}
-
 func TestAContactsOwnWordOutranksRecords(t *testing.T) {
 	w := meshtest.New()
 	n := grow(w, 3)

@@ -14,7 +14,7 @@ const (
 	// MaxFound is the most providers that a search returns.
 	MaxFound = 64
 	// askedContacts is how many contacts a search asks besides the holders. They find a popular service
-	// even if the holders lie or are too old, and providers behind NAT.
+	// even if the holders lie, and providers behind NAT.
 	askedContacts = 24
 	maxSearches   = 32
 	tries         = 2
@@ -47,12 +47,15 @@ func (d *Directory) Find(service string, done func([]ident.Key)) error {
 	s.ask(d.Overlay.Private())
 	s.ask(sample(d.Env, contacts, askedContacts))
 	s.near = len(s.asked)
-	d.findHolders(s.service, askedHolders, s.ask, s.end)
+	d.Overlay.Lookup(s.service, holders, func(found []*peer.Peer) {
+		s.ask(found)
+		s.end()
+	})
 	return nil
 }
 
 func (s *search) mayAsk(p *peer.Peer) bool {
-	return p.Usable(s.Env.Now()) && p.Abilities.Reads(wire.TypeFindProviders) && !slices.Contains(s.asked, p)
+	return p.Usable(s.Env.Now()) && !slices.Contains(s.asked, p)
 }
 
 func (s *search) ask(peers []*peer.Peer) {

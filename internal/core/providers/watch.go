@@ -41,7 +41,7 @@ func (w *watch) look() {
 		return
 	}
 	w.Overlay.Reach(w.holders[0], func(p *peer.Peer) {
-		if p == nil || !p.Abilities.Reads(wire.TypeFindProviders) {
+		if p == nil {
 			w.see(nil)
 			return
 		}

@@ -25,11 +25,8 @@ import (
 // HoldFor is how long a session stays open after the last packet to its peer.
 const HoldFor = 40 * time.Second
 
-// Why Reach fails.
-var (
-	ErrNoSession = errors.New("there is no session with it, and a lookup did not find it: it is down, banned, or behind NAT or sentries")
-	ErrTooOld    = errors.New("its release has no streams")
-)
+// ErrNoSession is why Reach fails.
+var ErrNoSession = errors.New("there is no session with it, and a lookup did not find it: it is down, banned, or behind NAT or sentries")
 
 // Path is one session, as the host knows it. Any goroutine may read its exported fields.
 type Path struct {
@@ -105,12 +102,9 @@ func (t *Tunnel) pathTo(p *peer.Peer) *Path {
 // Reach calls done, maybe at once, when there is a session with a key or none is to be had.
 func (t *Tunnel) Reach(key ident.Key, done func(*Path, error)) {
 	t.Overlay.Reach(key, func(p *peer.Peer) {
-		switch {
-		case p == nil:
+		if p == nil {
 			done(nil, ErrNoSession)
-		case !p.Abilities.Reads(wire.TypePacket):
-			done(nil, ErrTooOld)
-		default:
+		} else {
 			done(t.pathTo(p), nil)
 		}
 	})

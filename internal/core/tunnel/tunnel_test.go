@@ -155,10 +155,6 @@ func TestReachSaysWhyItFails(t *testing.T) {
 	if _, err := n[0].reach(w, ident.Key{1}); !errors.Is(err, tunnel.ErrNoSession) {
 		t.Errorf("a key that nobody has gave %v", err)
 	}
-	n[0].Peer(n[1].Node).Abilities.Types[wire.TypePacket/8] = 0
-	if _, err := n[0].reach(w, n[1].Key); !errors.Is(err, tunnel.ErrTooOld) {
-		t.Errorf("an older release gave %v", err)
-	}
 }
 
 func TestTheHostHearsNothingOfAPathAfterItsEnd(t *testing.T) {

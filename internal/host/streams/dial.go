@@ -173,12 +173,9 @@ func (h *Host) reach(ctx context.Context, peer ident.Key) (*remote, error) {
 	reached := make(chan error, 1)
 	err := h.config.Do(func() {
 		h.config.Tunnel().Reach(peer, func(p *tunnel.Path, err error) {
-			switch {
-			case errors.Is(err, tunnel.ErrTooOld):
-				err = fmt.Errorf("%w: %w", ErrNoService, err)
-			case err != nil:
+			if err != nil {
 				err = fmt.Errorf("%w: %w", ErrUnreachable, err)
-			default:
+			} else {
 				h.mu.Lock()
 				r = h.remoteOf(p)
 				h.mu.Unlock()

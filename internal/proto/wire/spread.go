@@ -57,7 +57,7 @@ type Manifest struct {
 	Audience Audience
 	Stamp    Stamp
 	Proof    *Proof
-	// Outline is set if the block has a list of known spans. Older releases leave it out.
+	// Outline is set if the block has a list of known spans.
 	Outline *Outline
 }
 
@@ -77,9 +77,9 @@ type Ack struct {
 
 // Advice is how a node wants the last hop of the next blocks.
 type Advice struct {
-	PushPercent uint16  // how many shreds to push, as a share of those that rebuild a block
-	BurstKB     uint16  // how far the push may run ahead of the node's downlink
-	Holds       Holding // older releases leave it out
+	PushPercent uint16 // how many shreds to push, as a share of those that rebuild a block
+	BurstKB     uint16 // how far the push may run ahead of the node's downlink
+	Holds       Holding
 }
 
 // Done says that the sender needs no more of a block. It does not say that the block is saved.
@@ -101,7 +101,7 @@ type Seen struct {
 	Done bool
 	// Stripes has bit i%8 of byte i/8 set if most of data stripe i was pushed to the sender.
 	Stripes []byte
-	// QueueMs is how long blocks wait for earlier ones on their way to the sender. Older releases leave it out.
+	// QueueMs is how long blocks wait for earlier ones on their way to the sender.
 	QueueMs uint16
 }
 
@@ -171,5 +171,5 @@ func (m *Seen) code(c *coder) {
 	u64(c, &m.Block)
 	c.flag(&m.Done)
 	c.bytes(&m.Stripes)
-	added(c, &m.QueueMs, 0, u16)
+	u16(c, &m.QueueMs)
 }

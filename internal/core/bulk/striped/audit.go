@@ -59,7 +59,7 @@ func (f *flight) grace(hops int) time.Duration {
 
 // follow puts an acked stripe on its cell's audit.
 func (f *flight) follow(t *transfer) {
-	if t.unaudited || t.duty.index >= f.common() || !f.inStep(t.To()) || len(t.cell.Relays) < 2 {
+	if t.unaudited || t.duty.index >= f.common() || len(t.cell.Relays) < 2 {
 		return
 	}
 	pace := uplink.Duration(t.duty.index*f.stripeBytes(), medianDownlink(t.cell.Relays))
@@ -125,7 +125,7 @@ func (a *audit) witness() *peer.Peer {
 	f := a.flight
 	return a.cell.Pick(f.Env.Rand.Float64(), 1, func(p *peer.Peer) float64 {
 		m := f.members[p]
-		if !p.Usable(f.Env.Now()) || !f.inStep(p) || slices.Contains(a.asked, p) || m != nil && (m.declined || m.producer) ||
+		if !p.Usable(f.Env.Now()) || slices.Contains(a.asked, p) || m != nil && (m.declined || m.producer) ||
 			len(a.due) == 1 && a.due[0].To() == p {
 			return 0
 		}
@@ -252,7 +252,7 @@ func (f *flight) reviewNeighbours() {
 		return f.lastHopWeight(route.Uplink(p)) * math.Pow(p.Score(now), 2) * p.Promptness()
 	}
 	for _, p := range f.neighbours() {
-		if m := f.members[p]; p.Reachable && p.Usable(now) && f.inStep(p) && (m == nil || !m.producer) {
+		if m := f.members[p]; p.Reachable && p.Usable(now) && (m == nil || !m.producer) {
 			relays, total = append(relays, p), total+share(p)
 		}
 	}

@@ -85,7 +85,6 @@ func (f *flight) plan() *fanOut {
 	var linked, unlinked []*peer.Peer
 	for _, p := range neighbours {
 		switch {
-		case !f.inStep(p):
 		case !p.Reachable && len(p.Links) > 0:
 			linked = append(linked, p)
 		case !p.Reachable:

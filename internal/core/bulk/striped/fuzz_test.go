@@ -26,9 +26,6 @@ func FuzzHandlers(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, script []byte) {
 		r := newRig(12, len(script)%3)
-		for _, p := range r.Contacts[2:] {
-			p.Abilities = wire.Own()
-		}
 		r.onSend = func(_ *peer.Peer, m wire.Message) {
 			if wire.Size(m) > wire.MaxMessage {
 				t.Fatalf("a %T of %d bytes was sent", m, wire.Size(m))

@@ -7,7 +7,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
-	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/listing"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/suite"
@@ -36,24 +35,8 @@ type listed struct {
 	hinted int
 }
 
-func readsLists(p *peer.Peer) bool { return p.Abilities.Reads(wire.TypeListPiece) }
-
-// MayList reports whether enough of the network reads lists to relay a block for all of it.
-func (n *node) MayList() bool {
-	contacts, older := n.Table.Within(ident.Subtree{}), 0
-	for _, p := range contacts {
-		if !readsLists(p) {
-			older++
-		}
-	}
-	return 4*older <= len(contacts)
-}
-
-// inStep reports whether a peer knows the order of this push. One that does not is only a leaf, where there is a choice,
-// and has no part in the push of a hint.
-func (f *flight) inStep(p *peer.Peer) bool {
-	return f.list == nil && f.header.Version != block.Hint || readsLists(p)
-}
+// MayList implements spread.Strategy.
+func (*node) MayList() bool { return true }
 
 // indexOf returns a stripe's place in the order of the push.
 func (f *flight) indexOf(number int) int {
@@ -136,7 +119,7 @@ func (f *flight) expect(shreds int) {
 
 // expected returns how many shreds a peer needs, unless it says otherwise.
 func (f *flight) expected(p *peer.Peer) int {
-	if f.list == nil || !readsLists(p) {
+	if f.list == nil {
 		return f.layout.Data
 	}
 	return known.Expected(f.list.Outline, f.advisor.holds(p))
@@ -145,11 +128,8 @@ func (f *flight) expected(p *peer.Peer) int {
 // allot sets how much is pushed to a member that needs so many shreds.
 func (f *flight) allot(m *member, shreds int) {
 	a := f.advisor.of(m.Peer)
-	if !f.inStep(m.Peer) {
-		a.push = f.advisor.advice.push // it takes the data stripes for lost, and advises far too much
-	}
 	m.needs, m.limit = shreds, a.stripes(f.shrunk(shreds))
-	if f.list != nil && readsLists(m.Peer) && known.Reads(f.list.Outline, f.advisor.holds(m.Peer), f.layout.Data) {
+	if f.list != nil && known.Reads(f.list.Outline, f.advisor.holds(m.Peer), f.layout.Data) {
 		m.listLimit = a.stripes(f.shrunk(int(listLead * float64(f.shrunk(0).Data))))
 	}
 }
@@ -235,7 +215,7 @@ func (f *flight) need(shreds int) (short bool) {
 	m := &wire.Need{Block: f.ref, Shreds: uint16(shreds), Holds: f.finder.Holds()}
 	for _, p := range f.neighbours() {
 		switch {
-		case !readsLists(p) || !p.Reachable && !slices.Contains(f.senders, p):
+		case !p.Reachable && !slices.Contains(f.senders, p):
 		case short:
 			f.Uplink.Send(p, wire.Control, m)
 		case news:

@@ -34,12 +34,9 @@ func (s listedSample) handoff(index int, o *wire.Outline) []wire.Message {
 	return append([]wire.Message{m}, s.shreds(number)...)
 }
 
-// newListRig returns a rig whose first peers are of an older release, and the stripes that each peer is sent.
-func newListRig(peers, older int) (*rig, map[*peer.Peer][]*wire.Manifest) {
+// newListRig returns a rig, and the stripes that each peer is sent.
+func newListRig(peers int) (*rig, map[*peer.Peer][]*wire.Manifest) {
 	r, sent := newRig(peers, 0), map[*peer.Peer][]*wire.Manifest{}
-	for _, p := range r.Contacts[older:] {
-		p.Abilities = wire.Own()
-	}
 	r.onSend = func(to *peer.Peer, m wire.Message) {
 		if m, ok := m.(*wire.Manifest); ok {
 			sent[to] = append(sent[to], m)
@@ -49,13 +46,13 @@ func newListRig(peers, older int) (*rig, map[*peer.Peer][]*wire.Manifest) {
 }
 
 func TestEachMemberIsPushedWhatItNeedsOnce(t *testing.T) {
-	r, sent := newListRig(4, 1)
-	s, older, silent, warm, sender := newListedSample(), r.Contacts[0], r.Contacts[1], r.Contacts[2], r.Contacts[3]
+	r, sent := newListRig(3)
+	s, silent, warm, sender := newListedSample(), r.Contacts[0], r.Contacts[1], r.Contacts[2]
 	r.hear(warm, &wire.Need{Holds: wire.HoldsAll})
 	r.hear(sender, s.handoff(0, &s.list.Outline)...)
 	r.hear(sender, s.handoff(40, &s.list.Outline)...)
-	if r.run(100 * time.Millisecond); len(sent[older]) != 2 || len(sent[silent]) != 2 || len(sent[warm]) != 1 {
-		t.Fatalf("they get %d, %d and %d stripes", len(sent[older]), len(sent[silent]), len(sent[warm]))
+	if r.run(100 * time.Millisecond); len(sent[silent]) != 2 || len(sent[warm]) != 1 {
+		t.Fatalf("they get %d and %d stripes", len(sent[silent]), len(sent[warm]))
 	}
 	for _, shreds := range []uint16{200, 1, 65535} {
 		r.hear(warm, &wire.Need{Block: s.Ref(), Shreds: shreds, Holds: wire.HoldsAll})
@@ -66,7 +63,7 @@ func TestEachMemberIsPushedWhatItNeedsOnce(t *testing.T) {
 }
 
 func TestASenderThatStripsTheOutlineCannotStopARelay(t *testing.T) {
-	r, sent := newListRig(3, 0)
+	r, sent := newListRig(3)
 	s := newListedSample()
 	r.hear(r.Contacts[0], s.handoff(40, nil)...)
 	r.hear(r.Contacts[1], s.handoff(41, &s.list.Outline)...)
@@ -76,7 +73,7 @@ func TestASenderThatStripsTheOutlineCannotStopARelay(t *testing.T) {
 }
 
 func TestAnAlteredOutlineCostsItsSenderAndGoesNoFurther(t *testing.T) {
-	r, sent := newListRig(2, 0)
+	r, sent := newListRig(2)
 	s, liar := newListedSample(), r.Contacts[0]
 	s.list.Outline.Least--
 	r.hear(liar, s.handoff(0, &s.list.Outline)...)
@@ -86,22 +83,8 @@ func TestAnAlteredOutlineCostsItsSenderAndGoesNoFurther(t *testing.T) {
 	}
 }
 
-func TestOlderPeersRelayNoListedBlockAndManyOfThemMakeItPlain(t *testing.T) {
-	for older, listed := range map[int]bool{2: true, 3: false} {
-		r, sent := newListRig(8, older)
-		s := newListedSample()
-		r.Originate(s.Header, s.coded, s.list)
-		r.run(50 * time.Millisecond)
-		first := sent[r.Contacts[7]][0]
-		handed := len(sent[r.Contacts[0]])+len(sent[r.Contacts[1]]) > 0
-		if parity := int(first.Proof.Stripe) >= s.Layout().DataStripes(); parity != listed || (first.Outline != nil) != listed || handed == listed {
-			t.Errorf("with %d of 8: parity first %v, outline %v, older delegates %v", older, parity, first.Outline, handed)
-		}
-	}
-}
-
 func TestAWitnessOfAListedBlockAccusesNobodyOverDataStripes(t *testing.T) {
-	r, _ := newListRig(2, 0)
+	r, _ := newListRig(2)
 	s := newListedSample()
 	r.hear(r.Contacts[0], s.handoff(1, &s.list.Outline)...)
 	data, seen := s.Layout().DataStripes(), r.flights[s.Ref()].testimony().Stripes
@@ -112,7 +95,7 @@ func TestAWitnessOfAListedBlockAccusesNobodyOverDataStripes(t *testing.T) {
 
 func TestAWitnessOnOneSiteAccusesNobodyOverStripesThatItsDoneWithdrew(t *testing.T) {
 	for wait, accuses := range map[time.Duration]bool{0: false, 2 * time.Second: true} {
-		r, _ := newListRig(2, 0)
+		r, _ := newListRig(2)
 		s := newListedSample()
 		r.hear(r.Contacts[0], s.handoff(1, &s.list.Outline)...)
 		r.run(wait)
@@ -124,7 +107,7 @@ func TestAWitnessOnOneSiteAccusesNobodyOverStripesThatItsDoneWithdrew(t *testing
 }
 
 func TestALateNeedDrawsNothingFromAFlightThatHasShedItsShreds(t *testing.T) {
-	r, sent := newListRig(2, 0)
+	r, sent := newListRig(2)
 	s, member := newListedSample(), r.Contacts[0]
 	r.hear(member, &wire.Need{Holds: wire.HoldsAll})
 	r.hear(r.Contacts[1], s.handoff(40, &s.list.Outline)...)
@@ -144,7 +127,7 @@ func TestSheddingEndsWhatAFlightHadPutOff(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, sent := newListRig(2, 0)
+			r, sent := newListRig(2)
 			s, waiting, sender := newListedSample(), r.Contacts[0], r.Contacts[1]
 			putOff(r, waiting)
 			r.hear(sender, s.handoff(40, &s.list.Outline)...)
@@ -163,7 +146,7 @@ func TestSheddingEndsWhatAFlightHadPutOff(t *testing.T) {
 
 // The relay needs a tenth of the block, so each stripe of its top-up is worth several to a member that needs it all.
 func TestANeedAfterATopUpReachesNoFurtherThanTheBlock(t *testing.T) {
-	r, sent := newListRig(2, 0)
+	r, sent := newListRig(2)
 	s, member := newListedSample(), r.Contacts[0]
 	r.hear(member, &wire.Done{Advice: wire.Advice{PushPercent: 100 * barePush, BurstKB: 1500, Holds: wire.HoldsNone}})
 	r.hear(r.Contacts[1], s.handoff(0, &s.list.Outline)...)

@@ -63,7 +63,7 @@ func (e *Estimator) Left(t uplink.Turn) {
 	}
 	// What no report will name is taken to fare like the next turn that one does.
 	e.unsampled = min(e.unsampled, shortTrain*fullDatagram) + t.Bytes
-	if t.Bytes <= smallDatagram || t.Class == wire.Control || !t.To.Abilities.Reads(wire.TypeArrivals) {
+	if t.Bytes <= smallDatagram || t.Class == wire.Control {
 		return
 	}
 	f, pace := e.flows.Of(t.To), e.up.pace(t.At)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -285,25 +284,6 @@ func TestAThirdOfThePeersCannotHideAPolicer(t *testing.T) {
 			t.Errorf("seed %d: %.1f Mbit/s came, and %.2f was lost", seed, mbit, loss)
 		}
 	})
-}
-
-func TestAnOlderPeerGetsNoReportsAndNoAsks(t *testing.T) {
-	r := settled(0, gigabit, pipe{mbit: 20, burst: 125_000})
-	old := r.peers[0]
-	old.self.Abilities, old.tested.Abilities = wire.Abilities{}, wire.Abilities{}
-	seal := r.link.Seal
-	r.link.Seal = func(to *peer.Peer, m wire.Message, buf []byte) (wire.Datagram, bool) {
-		for _, part := range wire.AppendMessages(nil, m) {
-			if to == old.self && (part.Type() == wire.TypeArrivals || part.Type() == wire.TypeArrivalsAsk) {
-				t.Fatalf("it was sent %T", part)
-			}
-		}
-		return seal(to, m, buf)
-	}
-	old.link.Send(old.tested, wire.Live, manifest)
-	if r.saturate(2 * time.Second); !r.Congestion().Limited {
-		t.Error("the others' reports set no ceiling")
-	}
 }
 
 func TestAReportNamesWhatIsMissingAndNotWhatWasOvertaken(t *testing.T) {

@@ -24,9 +24,6 @@ type unreported struct {
 
 // noteArrival adds the peer's latest datagram to what it will be told.
 func (e *Estimator) noteArrival(from *peer.Peer, carrier wire.Type, bytes int) {
-	if !from.Abilities.Reads(wire.TypeArrivals) {
-		return
-	}
 	u, now := &e.flows.Of(from).unreported, e.env.Now()
 	if from.Overtaken {
 		if i, found := slices.BinarySearch(u.missing, from.Counter); found {
@@ -69,7 +66,7 @@ func (e *Estimator) crowded() bool {
 // Append implements uplink.Feedback.
 func (e *Estimator) Append(piggybacks []wire.Message, to *peer.Peer, class wire.Class, room int) []wire.Message {
 	f := e.flows.Find(to)
-	if f == nil || !to.Abilities.Reads(wire.TypeArrivals) {
+	if f == nil {
 		return piggybacks
 	}
 	if ask := (&wire.ArrivalsAsk{}); e.wantsReport(f, class) && room >= wire.Size(ask)+uplink.PiggybackFraming {

@@ -70,7 +70,7 @@ func newRig(seed byte, toldMbit float64, link pipe) *rig {
 	r.node = r.add(toldMbit, link)
 	for range 12 {
 		n := r.add(1000, pipe{mbit: 1000, queue: 2 << 20})
-		n.tested = &peer.Peer{UpKbit: 1e6, DownKbit: 1e6, RTT: r.self.RTT, Abilities: wire.Own(), NeighbourLag: r.self.NeighbourLag}
+		n.tested = &peer.Peer{UpKbit: 1e6, DownKbit: 1e6, RTT: r.self.RTT, NeighbourLag: r.self.NeighbourLag}
 		r.nodes[n.tested] = r.node
 		r.peers, r.contacts = append(r.peers, n), append(r.contacts, n.self)
 	}
@@ -80,7 +80,7 @@ func newRig(seed byte, toldMbit float64, link pipe) *rig {
 
 func (r *rig) add(toldMbit float64, link pipe) *node {
 	n := &node{up: link, down: link, arrival: map[*node]env.Time{}, heard: map[*node]uint32{},
-		self: &peer.Peer{UpKbit: 1e6, DownKbit: 1e6, RTT: 40*time.Millisecond + link.jitter, Abilities: wire.Own()}}
+		self: &peer.Peer{UpKbit: 1e6, DownKbit: 1e6, RTT: 40*time.Millisecond + link.jitter}}
 	n.self.NeighbourLag = peer.NewNeighbourLag(r.clock.Env, func() []*peer.Peer { return nil })
 	n.Estimator = New(Config{Env: r.clock.Env, UpMbit: toldMbit, DownMbit: toldMbit})
 	n.link = uplink.New(uplink.Config{Env: r.clock.Env, Estimator: n.Estimator, Feedback: n.Estimator, Emit: func(wire.Datagram) {},

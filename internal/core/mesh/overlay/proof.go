@@ -8,7 +8,7 @@ import (
 )
 
 // proofChecks is how many checks a node that claims Reachable makes at once to get proof of it.
-// More outlast more lost packets, and are in vain among peers of an older release.
+// More outlast more lost packets, and are in vain behind a firewall that passes no dial-back from a new port.
 const proofChecks = 4
 
 // proof is the evidence by which a node may count itself in a majority. A false claim of Reachable only delays
@@ -28,8 +28,8 @@ type proof struct {
 
 // Proven reports whether the node may count itself as reachable in a majority.
 //
-// A dial-back from a new port shows that no mapping for one port let a caller in. Peers of an older release send
-// none, and some firewalls pass none. So its absence counts against a claim of Reachable only if a peer has had one.
+// A dial-back from a new port shows that no mapping for one port let a caller in. Some firewalls pass none,
+// so its absence counts against a claim of Reachable only if a peer has had one.
 func (o *Overlay) Proven() bool { return o.reach.proven() }
 
 func (r *reachability) proven() bool {

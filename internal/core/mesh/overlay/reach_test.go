@@ -181,7 +181,7 @@ func TestAStrangersCallIsNoProofWhileAnEarlierRunsMappingsMayLast(t *testing.T) 
 	}
 }
 
-// Peers of an older release send nothing from new ports.
+// The firewalls pass nothing from new ports.
 func TestAStrangersCallIsProofOnceAnEarlierRunsMappingsAreGone(t *testing.T) {
 	n := newNet(t)
 	n.asides = false
@@ -236,7 +236,7 @@ func TestANodeBehindOneToOneNATHasProofInANetworkWithoutStrangers(t *testing.T) 
 	}
 }
 
-// Its strangers all come in its first 45 s. The same happens among peers of an older release.
+// Its strangers all come in its first 45 s.
 func TestANodeWhoseFirewallPassesOnlyItsPeersOwnPortsHasProof(t *testing.T) {
 	n := newNet(t)
 	n.asides = false

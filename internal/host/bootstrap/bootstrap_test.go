@@ -66,10 +66,65 @@ func TestDeadNameServersDelayNoStartAndStopNoLaterRound(t *testing.T) {
 				return nil, ctx.Err()
 			}
 		}}
-		for round, fails := range []bool{true, false} {
-			if _, err := r.Resolve(t.Context(), []string{"seed:1"}); (err != nil) != fails {
-				t.Errorf("round %d gave %v", round, err)
+		defer r.Close()
+		began := time.Now()
+		if _, err := r.Resolve(t.Context(), []string{"seed:1"}); err == nil || time.Since(began) > 2*time.Second {
+			t.Errorf("the first round gave %v after %v", err, time.Since(began))
+		}
+		if took := untilFound(t, &r, "seed:1"); took > 10*time.Second || r.Failed() {
+			t.Errorf("the answer took %v more, and the round failed: %v", took, r.Failed())
+		}
+	})
+}
+
+// untilFound goes on as a node with no peer does, and returns how long the last of some names took to get an address.
+func untilFound(t *testing.T, r *Resolver, names ...string) time.Duration {
+	for began := time.Now(); ; time.Sleep(time.Second) {
+		if !r.Due(true) {
+			continue
+		}
+		if all, _ := r.Resolve(t.Context(), names); len(all[len(all)-1].Others) > 0 || time.Since(began) > time.Hour {
+			return time.Since(began)
+		}
+	}
+}
+
+func TestANameThatHangsDelaysNoOther(t *testing.T) {
+	for appears := time.Second; appears < 3*time.Minute; appears += 7 * time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			r := Resolver{Interfaces: interfaces(), Lookup: func(ctx context.Context, _, host string) ([]netip.Addr, error) {
+				if host == "dead" {
+					<-ctx.Done()
+				} else if time.Since(began) >= appears {
+					return []netip.Addr{netip.MustParseAddr("192.0.2.1")}, nil
+				}
+				return nil, errors.New("no such host")
+			}}
+			defer r.Close()
+			if took := untilFound(t, &r, "dead:1", "seed:1") - appears; took > min(appears+5*time.Second, 32*time.Second) {
+				t.Errorf("a name that appeared after %v was found %v later", appears, took)
 			}
+		})
+	}
+}
+
+func TestSlowNamesComeToRest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := Resolver{Interfaces: interfaces(), Lookup: func(_ context.Context, _, host string) ([]netip.Addr, error) {
+			time.Sleep(time.Duration(len(host)) * 5 * time.Second)
+			return []netip.Addr{netip.MustParseAddr("192.0.2.1")}, nil
+		}}
+		defer r.Close()
+		rounds := 0
+		for range 300 {
+			if time.Sleep(time.Second); r.Due(false) {
+				_, _ = r.Resolve(t.Context(), []string{"a:1", "bb:1", "cccc:1"})
+				rounds++
+			}
+		}
+		if r.Failed() || rounds > 20 {
+			t.Errorf("after %d rounds, the last has failed: %v", rounds, r.Failed())
 		}
 	})
 }

@@ -142,8 +142,8 @@ func secret(dir, name, fresh string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if info.Mode().Perm()&0o077 != 0 {
-		return "", fmt.Errorf("%s is open to other users: run chmod 600 on it", path)
+	if err := keepPrivate(path, info); err != nil {
+		return "", err
 	}
 	text, err := os.ReadFile(path)
 	return line(text), err

@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/bandwidth"
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/host/health"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -68,8 +69,8 @@ func (n *Node) checkSignatures() error {
 		signed = append(signed, suite.Signed{Key: h.Producer, Message: h.Signed(n.network.Name), Sig: h.Sig})
 	}
 	if slices.Contains(suite.Real().Verify(signed), false) {
-		return fmt.Errorf("it holds blocks of another network than %q: correct name in the network file, or use another data folder, "+
-			"or remove %s", n.network.Name, filepath.Join(n.config.DataDir, datadir.StoreDir))
+		return fmt.Errorf("it holds blocks of another network than %s: correct name in the network file, or use another data folder, "+
+			"or remove %s", network.Spell(n.network.Name), filepath.Join(n.config.DataDir, datadir.StoreDir))
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	networkfile "github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/storage/durable"
 )
 
@@ -97,8 +98,8 @@ func Bind(dir, network string, hasBlocks bool, foreign error) (assumed bool, err
 	case line(text) == network:
 		return false, foreign
 	case hasBlocks && !missing:
-		return false, fmt.Errorf("it holds blocks of the network %q, not %q: correct name in the network file, or use another "+
-			"data folder; if the first name is damaged, remove %s", text, network, path)
+		return false, fmt.Errorf("it holds blocks of the network %+q, not %s: correct name in the network file, or use another "+
+			"data folder; if the first name is damaged, remove %s", text, networkfile.Spell(network), path)
 	case foreign != nil:
 		return false, foreign
 	}

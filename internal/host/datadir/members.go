@@ -60,7 +60,7 @@ func Members(dir, name string) (*Membership, error) {
 	case errors.Is(err, fs.ErrNotExist):
 		err = fmt.Errorf("%s is missing, though the application had set the members", path)
 	case err == nil && saved.Network != name:
-		err = fmt.Errorf("%s holds the members of the network %q", path, saved.Network)
+		err = fmt.Errorf("%s holds the members of the network %s", path, network.Spell(saved.Network))
 	case err == nil:
 		_ = mark(marker) // earlier releases made none; on a full disk the next start tries again
 		return &saved.Membership, nil

@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -160,14 +161,14 @@ func cpuShortage(lag float64, dropped func(cause string) uint64, overrun bool) s
 func secondsAt(bytes uint64, mbit float64) float64 { return float64(bytes) / wire.Mbit / mbit }
 
 // peerNotes names what keeps the node from joining, or from being dialed.
-func peerNotes(s *overlay.Status) (notes []Note) {
+func peerNotes(s *overlay.Status, name string) (notes []Note) {
 	note := func(when bool, code, format string, args ...any) {
 		if when {
 			notes = append(notes, Note{code, fmt.Sprintf(format, args...)})
 		}
 	}
 	note(len(s.Foreign) > 0, "wrong_network", "The nodes at %v belong to a network of another name, or run another "+
-		"protocol version. Compare the network file's name and the release with theirs.", s.Foreign)
+		"protocol version. Compare the network file's name and the release with theirs. This node's name is %s.", s.Foreign, network.Spell(name))
 	note(len(s.Outdated) > 0, "outdated_peer", "The nodes at %v are refused, since their release is too old for this one. Upgrade a network "+
 		"through release %s: every node must run that before any runs this one.", s.Outdated, wire.OldestRelease)
 	note(s.Twin, "duplicate_key", "Another node is running with this node's key, and peers keep only one of the two. "+

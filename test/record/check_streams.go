@@ -101,7 +101,6 @@ func (v *verdict) order(r *record, a *reader) {
 }
 
 // completeness checks that every reader ended with every confirmed block, and every version that a node's last stream had.
-// A reader has to fetch by itself what an earlier release only named in a conflict, as the changelog says.
 func (v *verdict) completeness(r *record) {
 	owed := map[block]string{}
 	for _, a := range r.Reads {
@@ -118,22 +117,12 @@ func (v *verdict) completeness(r *record) {
 		if !a.Stayed {
 			continue
 		}
-		taken, named, node := a.taken(), map[block]bool{}, -1
+		taken, node := a.taken(), -1
 		for _, e := range a.Events {
 			node = e.Node
-			for _, hash := range e.Hashes {
-				if r.old(e.Node, e.At, e.At) {
-					named[block{e.Key, e.Seq, hash}] = true
-				}
-			}
 		}
 		for b, rule := range owed {
-			if _, ok := taken[b]; ok {
-				continue
-			}
-			if named[b] {
-				v.counts["excused: only named by an old node"]++
-			} else {
+			if _, ok := taken[b]; !ok {
 				v.breach(rule, "%s, last on node %d, never got %v", a.Name, node, b)
 			}
 		}

@@ -28,7 +28,12 @@ type Real struct{}
 
 // Listen implements Machine.
 func (Real) Listen(address string, buffer int) (udp.Socket, error) {
-	return udp.Listen(address, buffer)
+	s, err := udp.Listen(address, buffer)
+	if err != nil {
+		return nil, err
+	}
+	anyPort := netip.AddrPortFrom(s.Addr().Addr(), 0).String()
+	return udp.WithDetours(s, func() (udp.Socket, error) { return udp.Listen(anyPort, buffer) }), nil
 }
 
 // SendAside implements Machine.

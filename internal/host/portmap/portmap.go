@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jackpal/gateway"
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/env"
 )
 
@@ -100,12 +101,8 @@ func translated(seen netip.Addr) bool {
 	})
 }
 
-// carriers are the ranges between a home router and its carrier's NAT: RFC 6598, and RFC 7335 for DS-Lite and 464XLAT.
-var carriers = []netip.Prefix{netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("192.0.0.0/29")}
-
 func public(a netip.Addr) bool {
-	return a.Is4() && a.IsGlobalUnicast() && !a.IsPrivate() &&
-		!slices.ContainsFunc(carriers, func(p netip.Prefix) bool { return p.Contains(a) })
+	return a.Is4() && session.ScopeOf(netip.AddrPortFrom(a, 1)) == session.Public
 }
 
 func (m *Mapper) renew(ctx context.Context) error {

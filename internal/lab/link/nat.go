@@ -15,7 +15,7 @@ import (
 var (
 	loopbackOutside = netip.MustParsePrefix("127.64.0.0/10")
 	privateOutside  = netip.MustParsePrefix("100.64.0.0/10")
-	publicOutside   = netip.MustParsePrefix("240.0.0.0/10")
+	publicOutside   = netip.MustParsePrefix("25.0.0.0/10")
 )
 
 const (

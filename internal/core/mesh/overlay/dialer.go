@@ -23,6 +23,8 @@ const (
 	// For eagerFor after its start, a node that is alone sends eagerHellos a tick to a silent bootstrap address.
 	// More outlast a longer run of lost packets, and load a bootstrap node that comes back under many joiners.
 	eagerFor, eagerHellos = 30 * time.Second, 6
+	// After detourAfter silent dials in a row, a node that needs the address calls it from new ports too.
+	detourAfter = 3
 )
 
 // busyBackoff is the pause between dials to a bootstrap node that has more callers than it can answer. Longer
@@ -99,6 +101,7 @@ type seed struct {
 	tried, next   env.Time
 	dialing, self bool
 	foreign       bool // the node that last answered is of another network
+	silences      int  // dials in a row that nobody has answered
 	// keySince is when the dial began that first found key here, and answered is when the last one did find it.
 	keySince, answered env.Time
 	// pause is zero unless the node here is taken to be overloaded. busyAt is when it last showed that.
@@ -211,6 +214,9 @@ func (d *dialer) dialSeed(s *seed) {
 	s.dialing = d.transport.sessions.Dial(s.addr, session.Attempts-1, func(found *session.Session, err error) {
 		s.dialing = false
 		s.backOff(d.env, err)
+		if s.silences++; !errors.Is(err, session.ErrSilent) || s.pause > 0 {
+			s.silences = 0
+		}
 		s.next = d.env.Now() + around(d.env, seedRetry*time.Duration(d.table.depth))
 		switch {
 		case err == nil:
@@ -228,6 +234,9 @@ func (d *dialer) dialSeed(s *seed) {
 			d.env.Log.Warn("cannot join through a bootstrap address", "address", s.addr, "reason", err)
 		}
 	})
+	if s.silences >= detourAfter && (d.transport.behindSentries || d.host.alone()) {
+		d.transport.sessions.Detour(s.addr)
+	}
 }
 
 func (d *dialer) noteFound(addr netip.AddrPort, key ident.Key) {

@@ -146,7 +146,7 @@ func (l *Layer) onFinish(from netip.AddrPort, packet []byte) {
 	if l.crossed(h.handshake.Remote(), from, false) != nil {
 		return
 	}
-	k := &keys{cipher: h.handshake.Cipher(), addr: from, local: h.local, remote: h.caller.index}
+	k := &keys{cipher: h.handshake.Cipher(), addr: from, source: l.calledAt, local: h.local, remote: h.caller.index}
 	l.establish(h.handshake.Remote(), abilities, k, l.roundTrip(h.began, h.sent), false)
 }
 

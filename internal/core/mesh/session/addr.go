@@ -2,6 +2,7 @@ package session
 
 import (
 	"net/netip"
+	"slices"
 )
 
 // Scope is how widely an address has meaning.
@@ -16,17 +17,30 @@ const (
 	Public
 )
 
-// carrierNAT is private in effect: providers and VPNs number their insides from it.
-var carrierNAT = netip.MustParsePrefix("100.64.0.0/10")
+// inside has the ranges that the internet does not route, besides the private ones. Providers, VPNs and clusters number
+// their insides from them. The ranges for documentation and benchmarks stand for public ones in test networks.
+var inside = [...]netip.Prefix{
+	netip.MustParsePrefix("0.0.0.0/8"),
+	netip.MustParsePrefix("100.64.0.0/10"),  // carriers' NAT
+	netip.MustParsePrefix("192.0.0.0/24"),   // DS-Lite and 464XLAT
+	netip.MustParsePrefix("240.0.0.0/4"),    // reserved
+	netip.MustParsePrefix("64:ff9b:1::/48"), // local NAT64
+	netip.MustParsePrefix("fec0::/10"),      // site-local
+}
+
+func isInside(ip netip.Addr) bool {
+	return ip.IsPrivate() || slices.ContainsFunc(inside[:], func(p netip.Prefix) bool { return p.Contains(ip) })
+}
 
 // ScopeOf classifies an address.
 func ScopeOf(addr netip.AddrPort) Scope {
-	switch ip := addr.Addr(); {
+	switch ip := addr.Addr().Unmap(); {
 	case addr.Port() == 0:
 		return Unusable
-	case ip.IsPrivate() || carrierNAT.Contains(ip):
-		return Private
 	case ip.IsGlobalUnicast():
+		if isInside(ip) {
+			return Private
+		}
 		return Public
 	case ip.IsLoopback():
 		return Loopback

@@ -49,8 +49,13 @@ type dial struct {
 	wait      time.Duration
 	attempts  int // Hellos still to send
 	cookies   int
-	timer     *env.Timer
-	waiters   []func(*Session, error)
+	// source is this host's address in its session with the peer, if that has a fixed one. The route from there
+	// may be gone, as when a VPN comes up, so only every second Hello leaves from it.
+	source  netip.Addr
+	hellos  int
+	detour  bool // the next Hello is to leave from a new port too
+	timer   *env.Timer
+	waiters []func(*Session, error)
 }
 
 // Dial opens a session with the node at an address that is believed open to anybody, sending at most
@@ -82,6 +87,7 @@ func (l *Layer) dial(addr netip.AddrPort, attempts int, public bool, done func(*
 			payload[0] = flagPublic
 		}
 		d.hello = must(d.handshake.Write(hello, payload))
+		d.source = l.sessionSource(addr)
 		d.timer = l.env.NewTimer(func() { l.sendHello(d) })
 		l.dials[addr] = d
 		l.recent.add(addr)
@@ -99,9 +105,24 @@ func (l *Layer) dial(addr netip.AddrPort, attempts int, public bool, done func(*
 // After a Cookie it does nothing: the silence is then overload, and no loss.
 func (l *Layer) Insist(addr netip.AddrPort) {
 	if d := l.dials[wire.Canonical(addr)]; d != nil && d.attempts == 0 && d.cookies == 0 {
-		d.sent = l.env.Now()
-		l.sendPacket(d.addr, d.hello)
+		l.emitHello(d)
 	}
+}
+
+// Detour has the next Hello of a dial leave from a new port too, in case a gateway misroutes the flow of the node's own.
+func (l *Layer) Detour(addr netip.AddrPort) {
+	if d := l.dials[wire.Canonical(addr)]; d != nil {
+		d.detour = true
+	}
+}
+
+func (l *Layer) emitHello(d *dial) {
+	hello := wire.Datagram{Addr: d.addr, Size: len(d.hello), Bytes: d.hello, Detour: d.detour && d.cookies == 0}
+	if d.hellos%2 == 0 {
+		hello.Local = d.source
+	}
+	d.sent, d.hellos, d.detour = l.env.Now(), d.hellos+1, false
+	l.send(hello)
 }
 
 func (l *Layer) sendHello(d *dial) {
@@ -116,8 +137,7 @@ func (l *Layer) sendHello(d *dial) {
 	if d.attempts--; d.attempts == 0 {
 		d.wait = lastWait
 	}
-	d.sent = l.env.Now()
-	l.sendPacket(d.addr, d.hello)
+	l.emitHello(d)
 	d.timer.Reset(d.wait + l.schedDelays())
 	d.wait *= 2
 }
@@ -150,6 +170,14 @@ func (l *Layer) answered(from netip.AddrPort, packet []byte) *dial {
 	return d
 }
 
+// answeredSource returns a dial's source if the answer has come there, and else zero, with which a session follows the route.
+func (l *Layer) answeredSource(d *dial) netip.Addr {
+	if l.calledAt != d.source {
+		return netip.Addr{}
+	}
+	return d.source
+}
+
 func (l *Layer) onCookie(from netip.AddrPort, packet []byte) {
 	d := l.answered(from, packet)
 	if d == nil || d.cookies == maxCookies {
@@ -158,6 +186,7 @@ func (l *Layer) onCookie(from netip.AddrPort, packet []byte) {
 	d.hello = slices.Clone(d.hello) // the uplink may still hold the old one
 	copy(d.hello[helloCookie:], packet[prefixSize:cookieSize])
 	d.cookies++
+	d.source, d.hellos = l.answeredSource(d), 0 // the cookie holds for that address alone
 	d.wait, d.attempts = firstWait, Attempts
 	l.sendHello(d)
 }
@@ -193,7 +222,7 @@ func (l *Layer) onWelcome(from netip.AddrPort, packet []byte) {
 		l.endDial(d, s, nil)
 		return
 	}
-	k.cipher = d.handshake.Cipher()
+	k.cipher, k.source = d.handshake.Cipher(), l.answeredSource(d)
 	l.sendPacket(from, finish)
 	s := l.establish(d.handshake.Remote(), abilities, k, l.roundTrip(d.began, d.sent), true)
 	if s == nil {

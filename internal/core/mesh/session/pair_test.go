@@ -36,6 +36,7 @@ type node struct {
 	env      *env.Env
 	key      ed25519.PrivateKey
 	addr     netip.AddrPort
+	local    netip.Addr // at which datagrams come in
 	sessions []*session.Session
 	got      []wire.Message
 	proven   bool
@@ -91,7 +92,7 @@ func (w *world) run(d time.Duration) {
 }
 
 func (n *node) receive(from netip.AddrPort, b []byte) {
-	if _, contents := n.Open(wire.Datagram{Addr: from, Size: len(b), Bytes: b}); contents != nil {
+	if _, contents := n.Open(wire.Datagram{Addr: from, Local: n.local, Size: len(b), Bytes: b}); contents != nil {
 		n.got = append(n.got, contents.Messages...)
 	}
 }

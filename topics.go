@@ -76,7 +76,10 @@ func (n *Node) Post(ctx context.Context, topic string, messages ...[]byte) error
 }
 
 // MessageStream delivers a topic's accepted messages. It is for one goroutine.
-type MessageStream struct{ reader *topics.Reader }
+type MessageStream struct {
+	node   *Node
+	reader *topics.Reader
+}
 
 // Messages returns the stream of the messages that the node accepts or posts from now on, or [ErrNotFound] unless it subscribes
 // to the topic. A slow reader never holds up the node. Close the stream when done.
@@ -92,11 +95,14 @@ func (n *Node) Messages(topic string) (*MessageStream, error) {
 	} else if err != nil {
 		return nil, explained{err, ErrNotFound}
 	}
-	return &MessageStream{reader}, nil
+	return &MessageStream{n, reader}, nil
 }
 
 // Next waits for messages, and returns some. missed counts those that the reader lost just before them, by falling 16 MiB behind.
 func (s *MessageStream) Next(ctx context.Context) (messages []Message, missed uint64, err error) {
+	if err = s.node.turnstiles.messages.Pass(ctx); err != nil {
+		return nil, 0, err
+	}
 	messages, missed, err = s.reader.Next(ctx)
 	if errors.Is(err, topics.ErrEnded) {
 		err = explained{err, ErrClosed}

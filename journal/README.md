@@ -34,6 +34,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [chain-packages](chain-packages.md) | splitting the chain, and one front for the push and the pull |
 | [store-packages](store-packages.md) | splitting the store into parts that own their state |
 | [heads-table](heads-table.md) † | one table for holders, lag and readiness; quorums that failed; numbers that never fall |
+| [clean-stops-and-late-peers](clean-stops-and-late-peers.md) | a clean stop is no partition; a late peer keeps its say; a ref names a block |
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
 | [crowds](crowds.md) | thousands of callers at a bootstrap node, and the pings after a mass failure |
 | [restart-of-a-machine](restart-of-a-machine.md) | the handshakes of 80 nodes that restart on eight cores |

@@ -141,7 +141,6 @@ func alterHeads(change func(*wire.Heads)) func(wire.Message) wire.Message {
 
 func TestOneHolderOfTwoPeersMakesNoNodeUnreadyWhenTheOthersAnswerIsLate(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "it is unready for one peer's block")
 	w := newWorld(t, 3, 1)
 	n, late := w.nodes[1], w.nodes[0]
 	n.Validate, late.Validate = always(judge.NotYet), always(judge.NotYet)

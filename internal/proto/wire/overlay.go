@@ -20,6 +20,7 @@ const (
 	TypeIntroduce
 	TypeIntroduction
 	TypeKeepalive
+	TypeStopping
 )
 
 func init() {
@@ -36,6 +37,7 @@ func init() {
 	register[Introduce]()
 	register[Introduction]()
 	register[Keepalive]()
+	register[Stopping]()
 }
 
 // ClaimFlags is the yes-or-no part of Claims.
@@ -143,6 +145,9 @@ type Nodes struct {
 // Bye says that the sender has closed the session.
 type Bye struct{}
 
+// Stopping says that the sender is shutting down, so its silence from now on is no sign of a partition.
+type Stopping struct{}
+
 // Check asks the receiver to have other nodes dial back at the sender's address, on another port if Port is not zero.
 type Check struct{ Port uint16 }
 
@@ -209,6 +214,9 @@ func (*Introduction) Type() Type { return TypeIntroduction }
 // Type implements Message.
 func (*Keepalive) Type() Type { return TypeKeepalive }
 
+// Type implements Message.
+func (*Stopping) Type() Type { return TypeStopping }
+
 func (m *Ping) code(c *coder) {
 	u16(c, &m.Nonce)
 	m.Claims.codeFields(c)
@@ -242,6 +250,7 @@ func (m *Nodes) code(c *coder) {
 
 func (*Bye) code(*coder)              {}
 func (*Keepalive) code(*coder)        {}
+func (*Stopping) code(*coder)         {}
 func (m *Check) code(c *coder)        { u16(c, &m.Port) }
 func (m *DialedBack) code(c *coder)   { u64(c, &m.Top) }
 func (m *Challenge) code(c *coder)    { u64(c, &m.Token) }

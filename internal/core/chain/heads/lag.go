@@ -94,8 +94,20 @@ func (tb *Table) Lags(enough Share, among func(*Row) bool, overdue func(*logs.Lo
 
 // OwnLags is CurrentLags by the peers' heads alone. Only these are told to others, so that no two nodes keep each other behind.
 func (tb *Table) OwnLags() []Lag {
-	all, _ := tb.lags(local.OverHalf, tb.answers, func(*Row) bool { return false }, tb.Overdue)
-	return all
+	return tb.provenLags(func(among func(*Row) bool) ([]Lag, bool) {
+		return tb.lags(local.OverHalf, among, func(*Row) bool { return false }, tb.Overdue)
+	})
+}
+
+// provenLags returns the lags that the current answers show, and still do beside the last answers of the peers that are late.
+// Such a peer keeps its say until it is found silent, or one holder among few peers would be most of them at each lost datagram.
+func (tb *Table) provenLags(lagsAmong func(func(*Row) bool) ([]Lag, bool)) []Lag {
+	current, _ := lagsAmong(tb.answers)
+	if len(current) == 0 {
+		return nil
+	}
+	withLate, _ := lagsAmong((*Row).HasSay)
+	return slices.DeleteFunc(current, func(found Lag) bool { return !slices.Contains(withLate, found) })
 }
 
 func (tb *Table) answers(r *Row) bool { return r.Answers(tb.node.Now()) }
@@ -129,8 +141,7 @@ func (tb *Table) lags(enough Share, among, sharing func(*Row) bool, overdue func
 
 // CurrentLags returns the lags among the peers whose answers stand for what they hold now.
 func (tb *Table) CurrentLags() []Lag {
-	all, _ := tb.Lags(local.OverHalf, tb.answers, tb.Overdue)
-	return all
+	return tb.provenLags(func(among func(*Row) bool) ([]Lag, bool) { return tb.Lags(local.OverHalf, among, tb.Overdue) })
 }
 
 // MayBeOverdue is overdue, but counts blocks whose headers are yet to be listed too.

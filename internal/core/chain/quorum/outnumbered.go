@@ -22,8 +22,10 @@ const suddenly = 2 * time.Minute
 type contact struct {
 	peer      *peer.Peer // nil once it has left
 	met, left env.Time
-	silent    bool // it left by ceasing to answer
-	counts    bool // it has been around, and is no private peer
+	heard     env.Time // last, once it has left
+	silent    bool     // it left by ceasing to answer, and had not said that it would
+	stopped   bool     // it left by saying that it was shutting down
+	counts    bool     // it has been around, and is no private peer
 	reachable bool
 	// visitor says that this node saw it arrive, that no list names it, and that it has shown no key to sign with.
 	visitor bool
@@ -38,7 +40,7 @@ func (mem *Memory) meet(p *peer.Peer) *contact {
 			c.met, c.visitor = mem.node.Now(), true
 		}
 	}
-	c.peer, c.silent = p, false
+	c.peer, c.silent, c.stopped = p, false, false
 	return c
 }
 
@@ -63,7 +65,8 @@ func (mem *Memory) CountSilent() {
 	anyLeft := false
 	for key, c := range mem.contacts {
 		if p := c.peer; p != nil && (p.Gone || p.Unanswering(now)) {
-			c.peer, c.left, c.silent = nil, now, p.Suspect()
+			c.peer, c.left, c.heard = nil, now, p.Heard
+			c.silent, c.stopped = p.Suspect() && !p.Stopped, p.Stopped
 			c.visitor = c.visitor && !mem.node.Network.IsProducer(key)
 		}
 		anyLeft = anyLeft || c.peer == nil
@@ -107,9 +110,11 @@ func (mem *Memory) forgetContacts() {
 	slices.Sort(members)
 	maps.DeleteFunc(mem.contacts, func(_ ident.Key, c *contact) bool {
 		missedFor := forgetAfter
-		if !c.silent {
+		switch {
+		case c.stopped: // it stands against every earlier loss
+		case !c.silent:
 			missedFor = suddenly // it may be restarting
-		} else if !anyNear(members, c.left) {
+		case !anyNear(members, c.left):
 			missedFor = min(missedFor, c.left-c.met)
 		}
 		return c.peer == nil && mem.node.Now()-c.left >= missedFor
@@ -134,9 +139,10 @@ func (mem *Memory) outnumberedWithout(heardBefore env.Time) bool {
 }
 
 // lostMost reports whether the contacts that are left, with this node, are fewer than some that fell silent together
-// and may have taken a producer along.
+// and may have taken a producer along. A contact that has shut down since was on this side of that loss, and counts as left.
 func (mem *Memory) lostMost(heardBefore env.Time, withNAT bool) bool {
 	var silent, members, present []env.Time
+	var stopped []*contact
 	lose := func(c *contact, at env.Time) {
 		if silent = append(silent, at); !c.visitor {
 			members = append(members, at)
@@ -147,13 +153,13 @@ func (mem *Memory) lostMost(heardBefore env.Time, withNAT bool) bool {
 		case !c.counts || !c.reachable && !withNAT:
 		case c.silent:
 			lose(c, c.left)
-		case c.peer == nil:
+		case c.stopped:
+			stopped = append(stopped, c)
+		case c.peer == nil || c.peer.Stopped && c.peer.Heard < heardBefore:
 		case c.peer.Heard < heardBefore:
 			lose(c, mem.node.Now())
-		case mem.node.Table.Depth() == 0 && c.reachable:
-			present = append(present, 0)
-		default: // a sample fills again from any side, so only those count that it had before a loss
-			present = append(present, c.met)
+		default:
+			present = append(present, mem.presentSince(c))
 		}
 	}
 	slices.Sort(silent)
@@ -162,11 +168,21 @@ func (mem *Memory) lostMost(heardBefore env.Time, withNAT bool) bool {
 	self := local.One(withNAT || mem.node.Table.Dialable(nil))
 	for i, first := range silent {
 		lost, left := countUpTo(silent, first+suddenly)-i, self+countUpTo(present, first)
+		left += local.Count(stopped, func(c *contact) bool { return mem.presentSince(c) <= first && first < c.heard })
 		if lost > left && (anyNear(members, first) || !mem.producersStayed(first, heardBefore)) {
 			return true
 		}
 	}
 	return false
+}
+
+// presentSince returns from when a contact counts as left after a loss. A sample fills again from any side, so of that only
+// those count that it had before.
+func (mem *Memory) presentSince(c *contact) env.Time {
+	if mem.node.Table.Depth() == 0 && c.reachable {
+		return 0
+	}
+	return c.met
 }
 
 // producersStayed reports whether each producer is on this side of a loss: its key is a present node's own, or it has published since.

@@ -150,8 +150,10 @@ func (s *start) awaits(w *intake.Want) bool {
 	return w.Published() < s.since || heardEarly || named
 }
 
+// cameWhileCatchingUp reports whether any message had named a block when the node caught up. A ref does, though the header
+// may then wait behind the shreds of the blocks before it.
 func (s *start) cameWhileCatchingUp(w *intake.Want) bool {
-	return s.caughtUp != env.Never && w.Noted <= s.caughtUp
+	return s.caughtUp != env.Never && w.Trace.Heard <= s.caughtUp
 }
 
 // AwaitsRef reports whether a block that is announced now may have been published before the start. Refs can

@@ -152,6 +152,7 @@ func (h host) Opened(s *session.Session, dialed bool) {
 
 func (h host) Renewed(s *session.Session, dialed bool) {
 	c := contactOf(&s.Peer)
+	c.Stopped = false
 	if old := h.roster.byAddr[c.Addr]; old != nil && old != c && old.Addr == c.Addr {
 		h.transport.sessions.Close(&old.Session) // one address holds one node
 	}

@@ -36,6 +36,8 @@ type Peer struct {
 	Displaced bool
 	// Deaf is set while the peer is heard but answers no ping, as across a partition that works one way.
 	Deaf bool
+	// Stopped is set from when the peer says that it is shutting down until its next handshake.
+	Stopped bool
 
 	// Heard is when its last authentic datagram arrived.
 	Heard env.Time

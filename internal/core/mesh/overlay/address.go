@@ -86,7 +86,7 @@ func (r *reachability) noteObserved(by *contact, addr netip.AddrPort) {
 	}
 	by.seesOwnAddress = addr.Addr() == r.endpoint.listen.Addr()
 	if meaningful(addr, by.Addr) {
-		r.scope = max(r.scope, session.ScopeOf(by.Addr))
+		r.widen(session.ScopeOf(by.Addr))
 	}
 	unasked := r.reachable() && r.seeksProof() && r.proof.checks == 0 && len(r.check.asked) == 0
 	if (!r.timer.Active() || unasked) && !r.transport.behindSentries {

@@ -12,7 +12,6 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/larkcast/larkcast"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/service/client"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
@@ -81,7 +80,6 @@ func TestTheProfilerIsOnlyOnTheAPI(t *testing.T) {
 }
 
 func TestTheProgramsDefaultMuxShowsNoCommandLine(t *testing.T) {
-	knownbug.Expect(t, "default mux serves")
 	if _, pattern := http.DefaultServeMux.Handler(httptest.NewRequest(http.MethodGet, "/debug/vars", nil)); pattern != "" {
 		t.Errorf("the program's default mux serves %s", pattern)
 	}

@@ -12,7 +12,7 @@ The API imported `net/http/pprof`, which registers itself on that mux.
 
 ## Fix
 
-The API serves profiles from `runtime/pprof` and `runtime/trace`. The Prometheus client still imports `expvar`, so the default mux has `/debug/vars`, with the command line. That is open.
+The API serves profiles from `runtime/pprof` and `runtime/trace`. The Prometheus client imported `expvar`, which [put `/debug/vars` there too](serve-opens-expvar.md).
 
 ## Test
 

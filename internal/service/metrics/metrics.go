@@ -5,10 +5,6 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/larkcast/larkcast"
@@ -25,34 +21,35 @@ type Source interface {
 
 // Handler serves the metrics of a node and of its process.
 func Handler(node Source) http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector{node}, collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	// Anybody may scrape, and each snapshot takes the node's event loop, so scrapes that overlap share one.
 	var scrapes singleflight.Group
-	shared := prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
-		families, err, _ := scrapes.Do("", func() (any, error) { return registry.Gather() })
-		return families.([]*dto.MetricFamily), err
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		text, _, _ := scrapes.Do("", func() (any, error) { return gather(node).text(), nil })
+		w.Header().Set("Content-Type", contentType)
+		_, _ = w.Write(text.([]byte)) // the scraper has gone
 	})
-	// One bad series must not cost the operator all the others.
-	return promhttp.HandlerFor(shared, promhttp.HandlerOpts{DisableCompression: true, ErrorHandling: promhttp.ContinueOnError})
 }
 
-type collector struct{ node Source }
-
-// Describe announces nothing, since the metrics follow from each snapshot.
-func (collector) Describe(chan<- *prometheus.Desc) {}
-
-func (c collector) Collect(out chan<- prometheus.Metric) {
-	s, err := c.node.Status()
-	if err != nil {
-		out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
-		return
+func gather(node Source) page {
+	p := page{}
+	p.goRuntime()
+	p.goMemory()
+	p.process()
+	if s, err := node.Status(); err == nil { // a node that has stopped still has a process
+		writer{p}.node(&s)
 	}
-	w := writer(out)
-	w.health(&s)
-	w.blocks(&s)
-	w.link(&s)
+	return p
+}
+
+// writer adds a node's metrics to a page, under the prefix.
+type writer struct{ page page }
+
+const prefix = "larkcast_"
+
+func (w writer) node(s *larkcast.Status) {
+	w.health(s)
+	w.blocks(s)
+	w.link(s)
 	w.peers(&s.Peers)
 	w.counter("votes_cast_total", "Votes that this node signed.", s.Votes.Cast)
 	w.counter("votes_delivered_total", "Votes delivered here.", s.Votes.Delivered)
@@ -68,10 +65,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		w.gauge("topic_peers", "Subscribers of each topic that this node has a link with.", float64(t.Peers), "topic", t.Name)
 		w.gauge("topic_unsent", "This node's posts that no peer has taken yet.", float64(t.Unsent), "topic", t.Name)
 	}
-	w.counters(&s)
+	w.counters(s)
 }
-
-type writer chan<- prometheus.Metric
 
 func (w writer) health(s *larkcast.Status) {
 	w.gauge("info", "Always 1.", 1, "version", s.Version, "network", s.Network, "key", s.Key.String())
@@ -91,13 +86,7 @@ func (w writer) health(s *larkcast.Status) {
 }
 
 func (w writer) blocks(s *larkcast.Status) {
-	buckets := map[float64]uint64{}
-	for i, bound := range s.BlockLatency.BoundsSeconds {
-		buckets[bound] = s.BlockLatency.Within[i]
-	}
-	w <- prometheus.MustNewConstHistogram(
-		describe("block_latency_seconds", "From the publish call until the block is on this disk, for all blocks published elsewhere while the node ran.", nil),
-		s.BlockLatency.Count, s.BlockLatency.SumSeconds, buckets)
+	w.histogram("block_latency_seconds", "From the publish call until the block is on this disk, for all blocks published elsewhere while the node ran.", &s.BlockLatency)
 	for cause, count := range s.LateBlocks.ByCause {
 		w.counter("late_blocks_total", "Blocks that took over 1.5 s, by what took most of the time.", count, "cause", cause)
 	}
@@ -142,17 +131,19 @@ func (w writer) peers(p *larkcast.PeerStatus) {
 
 // gauge and counter take labels as a name, then its value, and so on.
 func (w writer) gauge(name, help string, value float64, labels ...string) {
-	w <- prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.GaugeValue, value)
+	w.page.gauge(prefix+name, help, value, labels...)
 }
 
 func (w writer) counter(name, help string, value uint64, labels ...string) {
-	w <- prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.CounterValue, float64(value))
+	w.page.counter(prefix+name, help, float64(value), labels...)
 }
 
-func describe(name, help string, labels []string) *prometheus.Desc {
-	fixed := prometheus.Labels{}
-	for ; len(labels) > 0; labels = labels[2:] {
-		fixed[labels[0]] = labels[1]
+func (w writer) histogram(name, help string, h *larkcast.Histogram) {
+	name = prefix + name
+	var lines []string
+	for i, bound := range h.BoundsSeconds {
+		lines = append(lines, sample(name+"_bucket", float64(h.Within[i]), "le", number(bound)))
 	}
-	return prometheus.NewDesc("larkcast_"+name, help, nil, fixed)
+	w.page.add(name, "histogram", help, append(lines, sample(name+"_bucket", float64(h.Count), "le", "+Inf"),
+		sample(name+"_sum", h.SumSeconds), sample(name+"_count", float64(h.Count)))...)
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -9,9 +8,9 @@ import (
 	"os"
 
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/proto/strictjson"
 	"github.com/larkcast/larkcast/internal/storage/position"
 )
 
@@ -87,12 +86,7 @@ func readPositions(path string) (latest, error) {
 }
 
 func parsePositions(source io.Reader, name string) (latest, error) {
-	const byteOrderMark = "\ufeff"
-	text := bufio.NewReader(source)
-	if start, _ := text.Peek(len(byteOrderMark)); string(start) == byteOrderMark {
-		_, _ = text.Discard(len(byteOrderMark)) // it is in the buffer
-	}
-	reached, marks, decoder := latest{}, position.Marks{}, jsontext.NewDecoder(text)
+	reached, marks, decoder := latest{}, position.Marks{}, strictjson.NewDecoder(source)
 	for count := 1; ; count++ {
 		var object positionsObject
 		var taken []larkcast.Position

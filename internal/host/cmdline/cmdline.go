@@ -15,6 +15,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/larkcast/larkcast/internal/proto/duration"
 )
 
 // Parse fills a grammar from args and the environment. Numbers are decimal, and no value is empty.
@@ -108,6 +110,14 @@ func checked(text string, setting *kong.Value) (string, error) {
 	case kind == reflect.TypeFor[time.Duration]():
 		if strings.HasPrefix(text, "-") {
 			return "", fmt.Errorf("%q is negative: give a time such as 0, 500ms or 30s", text)
+		}
+		length, err := duration.Parse(text)
+		return length.String(), err
+	case setting.Enum != "":
+		for _, choice := range setting.EnumSlice() {
+			if strings.EqualFold(choice, strings.TrimSpace(text)) {
+				return choice, nil
+			}
 		}
 	case zero.CanInt(): // kong would take 0100 for octal
 		number, err := strconv.ParseInt(text, 10, kind.Bits())

@@ -24,6 +24,16 @@ var (
 
 func checksum(content []byte) string { return fmt.Sprintf("%08x", vfs.Sum(content)) }
 
+// matches reports whether content has a checksum, or had it before an editor changed its line ends.
+func matches(sum, content []byte) bool {
+	want := string(bytes.TrimSuffix(sum, []byte("\r")))
+	if want == checksum(content) {
+		return true
+	}
+	lines := bytes.TrimRight(bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n")), "\n")
+	return want == checksum(lines) || want == checksum(append(lines, '\n'))
+}
+
 func writeChecked(path string, content []byte) error {
 	return durable.Change(path, fmt.Appendf(nil, "%s%s\n%s", checksumLead, checksum(content), content))
 }
@@ -31,7 +41,7 @@ func writeChecked(path string, content []byte) error {
 // readChecked passes the content of a checked file to parse.
 //
 // A file with no checksum is from an earlier release or an editor, and gets one if parse accepts it.
-// A file whose first line is damaged goes that way too, so parse must refuse what it does not know.
+// A file whose first line is damaged goes that way too, so parse must refuse what it does not know, comments aside.
 // Such a file must also pass each of ifEdited, which are too slow for every start.
 func readChecked(path string, parse func(content []byte) error, ifEdited ...func() error) error {
 	text, err := os.ReadFile(path)
@@ -42,8 +52,8 @@ func readChecked(path string, parse func(content []byte) error, ifEdited ...func
 	if checked {
 		var sum []byte
 		sum, content, _ = bytes.Cut(content, []byte("\n"))
-		if string(sum) != checksum(content) {
-			return fmt.Errorf("%s is damaged (%w)", path, errChecksum)
+		if !matches(sum, content) {
+			return fmt.Errorf("%s is damaged (%w): if it was edited, remove its first line", path, errChecksum)
 		}
 	}
 	if err := parse(content); err != nil {

@@ -1,13 +1,13 @@
 package datadir
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/larkcast/larkcast/internal/storage/durable"
@@ -67,18 +67,20 @@ func SaveAcquaintances(dir string, addresses []netip.AddrPort) error {
 	return writeAddresses(filepath.Join(dir, AcquaintancesFile), addresses)
 }
 
+var comment = regexp.MustCompile(`#[^\n\x00]*`) // zeros are damage, which may have taken addresses
+
 func readAddresses(path string) ([]netip.AddrPort, error) {
 	var addresses []netip.AddrPort
 	err := readChecked(path, func(content []byte) error {
-		if !bytes.HasSuffix(content, []byte("\n")) {
-			return errors.New("it does not end with a whole line")
-		}
-		for field := range strings.FieldsSeq(string(content)) {
+		for field := range strings.FieldsSeq(comment.ReplaceAllString(string(content), "")) {
 			address, err := netip.ParseAddrPort(field)
 			if err != nil {
 				return fmt.Errorf("%q is not IP:PORT", field)
 			}
 			addresses = append(addresses, address)
+		}
+		if len(addresses) == 0 {
+			return errors.New("it has no address")
 		}
 		return nil
 	})

@@ -85,7 +85,7 @@ func TestAMistakeNamesTheKeyAndTheFix(t *testing.T) {
 		{"beta = 2", "beta = 0", "beta is 0: use 1 to 8"},
 		{"beta = 2", `retention = "59m"`, "promised to catch up after an hour"},
 		{"beta = 2", `retention = "25h"`, `retention is "25h": use "1h" to "24h"`},
-		{"beta = 2", `retention = "1d"`, `retention is "1d": use`},
+		{"beta = 2", `retention = "2d"`, `retention is "2d": use`},
 		{"beta = 2", `retention = 3600`, `(last key "retention"): incompatible types`},
 		{"beta = 2", "vote_capacity = 0", "vote_capacity is 0: use 1000 to 24000 votes a second"},
 		{"beta = 2", "vote_capacity = 24001", "vote_capacity is 24001: use"},

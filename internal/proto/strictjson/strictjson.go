@@ -10,6 +10,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // Unmarshal is Read for text in memory.
@@ -19,7 +21,7 @@ func Unmarshal(text []byte, into any, rules ...Rule) error {
 
 // Read decodes the one value that r holds. Names match in either case. With no value it returns io.EOF.
 func Read(r io.Reader, into any, rules ...Rule) error {
-	decoder := jsontext.NewDecoder(r)
+	decoder := NewDecoder(r)
 	err := json.UnmarshalDecode(decoder, into, json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true),
 		json.WithUnmarshalers(json.JoinUnmarshalers(rules...)))
 	if err != nil {
@@ -33,6 +35,15 @@ func Read(r io.Reader, into any, rules ...Rule) error {
 		return errors.New("more follows the object")
 	}
 	return err
+}
+
+// NewDecoder returns a decoder that passes over the byte order mark with which some editors begin a file.
+func NewDecoder(r io.Reader) *jsontext.Decoder {
+	const mark = "\ufeff"
+	if memory, inMemory := r.(*bytes.Buffer); inMemory { // which the decoder reads without a copy
+		return jsontext.NewDecoder(bytes.NewBuffer(bytes.TrimPrefix(memory.Bytes(), []byte(mark))))
+	}
+	return jsontext.NewDecoder(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
 }
 
 // Rule is a further condition on what is decoded.

@@ -2,9 +2,9 @@ package httpapi
 
 import (
 	"net/http"
-	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/proto/duration"
 )
 
 func (a api) bans(w http.ResponseWriter, _ *http.Request) error {
@@ -19,7 +19,7 @@ func (a api) ban(w http.ResponseWriter, r *http.Request) error {
 	if err := key.UnmarshalText([]byte(r.PathValue("key"))); err != nil {
 		return invalid("key: %v", err)
 	}
-	d, err := time.ParseDuration(r.Form.Get("for"))
+	d, err := duration.Parse(r.Form.Get("for"))
 	if err != nil {
 		return invalid("for: give a time such as 10m, or 0 to lift the ban")
 	}

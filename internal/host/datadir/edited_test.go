@@ -1,0 +1,40 @@
+package datadir
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestFilesThatAnEditorSavedKeepTheirValue(t *testing.T) {
+	unchecked := func(text string) string { _, rest, _ := strings.Cut(text, "\n"); return rest }
+	onWindows := func(text string) string { return "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n") }
+	edits := map[string]func(string) string{
+		"on Windows":                  onWindows,
+		"on Windows with no checksum": func(text string) string { return onWindows(unchecked(text)) },
+		"one more newline":            func(text string) string { return text + "\n" },
+		"no last newline":             func(text string) string { return strings.TrimSpace(text) },
+		"no checksum or last newline": func(text string) string { return strings.TrimSpace(unchecked(text)) },
+	}
+	check := func(name, how string, edit func(string) string) {
+		dir := sampleFolder(t)
+		want, _ := readers[name](dir)
+		text, err := os.ReadFile(filepath.Join(dir, name))
+		must(t, err)
+		must(t, os.WriteFile(filepath.Join(dir, name), []byte(edit(string(text))), 0o600))
+		for start := range 2 {
+			if got, err := readers[name](dir); err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
+				t.Errorf("%s, %s, start %d: %v, %v", name, how, start, got, err)
+			}
+		}
+	}
+	for how, edit := range edits {
+		check(PeersFile, how, edit)
+		check(MembersFile, how, edit)
+	}
+	check(PeersFile, "comments", func(text string) string {
+		return "# our seeds\n\n" + strings.ReplaceAll(unchecked(text), "\n", " # was 192.0.2.9:1\n")
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"syscall"
@@ -39,11 +40,15 @@ type commands struct {
 
 func main() { os.Exit(run()) }
 
-func run() int {
-	command, err := cmdline.Parse(new(commands), os.Args[1:], os.Stderr,
+func parse(into *commands, args []string, warnings io.Writer) (*kong.Context, error) {
+	return cmdline.Parse(into, args, warnings,
 		kong.Name("larkcast"),
 		kong.Description("Larkcast carries blocks and votes to every node of a network."),
 		kong.Vars{"version": "larkcast " + larkcast.Version(), "listen": larkcast.DefaultListen})
+}
+
+func run() int {
+	command, err := parse(new(commands), os.Args[1:], os.Stderr)
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "larkcast: %v (see larkcast --help)\n", err)
 		return exitUsage

@@ -15,7 +15,7 @@ func TestFilesThatAnEditorSavedKeepTheirValue(t *testing.T) {
 		"on Windows":                  onWindows,
 		"on Windows with no checksum": func(text string) string { return onWindows(unchecked(text)) },
 		"one more newline":            func(text string) string { return text + "\n" },
-		"no last newline":             func(text string) string { return strings.TrimSpace(text) },
+		"no last newline":             strings.TrimSpace,
 		"no checksum or last newline": func(text string) string { return strings.TrimSpace(unchecked(text)) },
 	}
 	check := func(name, how string, edit func(string) string) {

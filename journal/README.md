@@ -110,6 +110,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [status](status.md) | making the status outside the public package, while `go doc` still shows its fields |
 | [lag](lag.md) | one signal for a node that is short of CPU |
 | [growing-wire](growing-wire.md) | how the wire grows without a new version |
+| [one-release-back](one-release-back.md) | refusing older peers, and what went with them |
+| [addresses-that-move](addresses-that-move.md) | VPNs, stale flows, names that hang, reserved ranges, Kubernetes, and files that users write |
 | [transport](transport.md) | Noise sessions over one UDP port |
 | [routing-table](routing-table.md) | the table's shape, and five tries at detecting NAT |
 | [finding-peers](finding-peers.md) | calling lost peers, joining past the dead, and partitions that work one way |

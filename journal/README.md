@@ -129,6 +129,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [flight-memory](flight-memory.md) | how long the push keeps a block's shreds |
 | [group-commit](group-commit.md) | saving the waiting drafts of a key with the same syncs |
 | [publish-window](publish-window.md) | blocks that wait their turn, and making overload reach the caller |
+| [readers-take-turns](readers-take-turns.md) | keeping a thousand readers from starving their node |
 | [api-memory](api-memory.md) | bounding what all clients together can take |
 | [sidecar](sidecar.md) | judges that may be slow, an outside signer, and bans |
 | [cometbft](cometbft.md) † | CometBFT with no other network, and against its own layer at its best |

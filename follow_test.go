@@ -20,7 +20,7 @@ func TestAJoinerReplaysRotatingProducersInTheOrderOfPublishing(t *testing.T) {
 	nodetest.Virtual(t, func(t *testing.T) {
 		net := nodetest.New(t, 2)
 		want := net.Seed(slices.Repeat(net.ListProducers(7), 10), net.Members[0])
-		blocks, err := net.StartAll()[1].Resume(nil)
+		blocks, err := net.StartAll()[1].ResumeFrom(nil)
 		must(t, err)
 		for height, id := range want {
 			e, err := blocks.Next(nodetest.Context(t))
@@ -51,7 +51,7 @@ func TestAJoinerGetsTheBlocksOfARemovedProducerOrAGap(t *testing.T) {
 			net.Write()
 			net.StartAll()
 
-			blocks, err := joiner.Resume(nil)
+			blocks, err := joiner.ResumeFrom(nil)
 			must(t, err)
 			for _, id := range ids {
 				e, err := blocks.Next(nodetest.Context(t))

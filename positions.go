@@ -19,13 +19,6 @@ func (n *Node) ResumeFrom(after []Position) (*BlockStream, error) {
 	return s, nil
 }
 
-// Resume is [Node.ResumeFrom] without lineages, so it refuses every position.
-//
-// Deprecated: Use [Node.ResumeFrom], if need be with [UnknownLineage] or [SkipBefore].
-func (n *Node) Resume(after []BlockID) (*BlockStream, error) {
-	return n.ResumeFrom(withoutLineages(after))
-}
-
 // CursorFrom returns the cursor that stands for a set of positions, as [Node.ResumeFrom] takes them.
 func CursorFrom(positions ...Position) (Cursor, error) {
 	cursor, err := cursorFrom(positions)
@@ -34,11 +27,6 @@ func CursorFrom(positions ...Position) (Cursor, error) {
 	}
 	return Cursor(cursor.String()), nil
 }
-
-// CursorAt is [CursorFrom] without lineages, so it refuses every position.
-//
-// Deprecated: Use [CursorFrom], if need be with [UnknownLineage] or [SkipBefore].
-func CursorAt(positions ...BlockID) (Cursor, error) { return CursorFrom(withoutLineages(positions)...) }
 
 // Reached returns the position of each producer that a cursor has passed, sorted by producer.
 func (c Cursor) Reached() ([]Position, error) {
@@ -72,14 +60,6 @@ func positionsOf(c stream.Cursor) []Position {
 	positions := make([]Position, len(c))
 	for i, m := range c {
 		positions[i] = Position{BlockID: BlockID(m.Position), Lineage: m.Lineage()}
-	}
-	return positions
-}
-
-func withoutLineages(ids []BlockID) []Position {
-	positions := make([]Position, len(ids))
-	for i, id := range ids {
-		positions[i].BlockID = id
 	}
 	return positions
 }

@@ -63,8 +63,8 @@ func TestTheFolderAndCursorsOfTheFirstReleaseWork(t *testing.T) {
 		must(t, old.Close())
 		consumer, err = old.Start().Consumer("app")
 		must(t, err)
-		expectReleased(t, follow(t, old, consumer.Cursor), cursors[releasedBlocks], releasedBlocks, "new")
-		expectReleased(t, follow(t, joiner, cursors[releasedBlocks]), cursors[releasedBlocks], releasedBlocks, "new")
+		expectReleased(t, follow(t, old, consumer.Cursor), releasedBlocks, "new")
+		expectReleased(t, follow(t, joiner, cursors[releasedBlocks]), releasedBlocks, "new")
 	})
 }
 
@@ -136,21 +136,16 @@ func printedCursors(t *testing.T, path string) []larkcast.Cursor {
 // expectReleasedBlocks resumes from each cursor, and expects all later blocks.
 func expectReleasedBlocks(t *testing.T, m *nodetest.Member, cursors []larkcast.Cursor) {
 	for from, cursor := range cursors[:releasedBlocks] {
-		expectReleased(t, follow(t, m, cursor), cursor, from)
+		expectReleased(t, follow(t, m, cursor), from)
 	}
 }
 
-// expectReleased reads a stream whose old cursor is after so many of the released blocks. One of the first release names only the last
-// of each producer, so the others come again, marked. Then come the rest, and some more.
-func expectReleased(t *testing.T, blocks *larkcast.BlockStream, old larkcast.Cursor, taken int, more ...string) {
+// expectReleased reads a stream that begins after so many of the released blocks. Then come the rest, and some more.
+func expectReleased(t *testing.T, blocks *larkcast.BlockStream, taken int, more ...string) {
 	t.Helper()
 	var got, want []string
-	for i := range releasedBlocks {
-		if i < taken-2 && old[:2] == "c1" {
-			want = append(want, fmt.Sprintf("sibling true %s", releasedBody(i)))
-		} else if i >= taken {
-			want = append(want, fmt.Sprintf("block false %s", releasedBody(i)))
-		}
+	for i := taken; i < releasedBlocks; i++ {
+		want = append(want, fmt.Sprintf("block false %s", releasedBody(i)))
 	}
 	for _, body := range more {
 		want = append(want, "block false "+body)

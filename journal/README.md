@@ -69,6 +69,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [delivery](delivery.md) † | what cursors, conflicts and gaps mean |
 | [positions](positions.md) | handing over every version: branch ends, anchors, and a node that stays below its reader |
 | [claims](claims.md) | what a position counts as taken after a gap, and if an earlier release gave it |
+| [old-positions](old-positions.md) | repeating the blocks below an old position only after a fork |
+| [assumptions-readers](assumptions-readers.md) | runs that need different answers, and look the same to a reader's node |
 | [outlines](outlines.md) | judging a position without walking the history |
 | [consumers](consumers.md) | what a consumer keeps, which positions to trust, and room for the block in a hole |
 | [expired-forks](expired-forks.md) | telling readers of siblings that have expired |

@@ -50,6 +50,8 @@ type History interface {
 	Outline(first, last uint64, near []uint64) []Block
 	// SavedSince returns the numbers that were saved after a serial, and the present serial.
 	SavedSince(serial uint64) (numbers []uint64, present uint64)
+	// ShowsFork reports whether the node knows of a fork that may begin at a number or below it.
+	ShowsFork(seq uint64) bool
 	// Outdated reports whether a block has expired for the readers that began after a number.
 	Outdated(b Block, began uint64) bool
 }

@@ -115,7 +115,7 @@ func Parse(at Position, l Lineage) (Mark, error) {
 	case Skip:
 		return Mark{Position: at}, nil
 	case Unknown:
-		return Old(at), nil
+		return unknown(at), nil
 	}
 	if old, ok := l.old(); ok {
 		return oldMark{Position: at, ref: ref(old), depth: old >> 32}.mark(), nil

@@ -1,6 +1,7 @@
 package position
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -8,11 +9,42 @@ import (
 )
 
 // This file reads what earlier releases gave out and stored. Their streams handed over one version of each number, and
-// a position does not say which: after a crossing it is not the ancestor. So such a position claims only its own
-// block, and those that its trail shows.
+// a position does not say which: after a crossing it is not the ancestor. So such a position claims the blocks below it
+// only until something shows a fork. From then on it claims its own block, and those that its trail shows.
 
-// Old returns the mark of a reader that has kept nothing but a position.
+// Old returns the mark of a reader of the first release, which kept nothing but a position.
 func Old(at Position) Mark { return oldMark{Position: at}.mark() }
+
+// unknown returns the mark of a reader that claims no block but the position's own.
+func unknown(at Position) Mark {
+	if at.Seq == 0 {
+		return Old(at)
+	}
+	t := Old(at).tree()
+	t.dropClaims()
+	return t.Mark()
+}
+
+// weighClaims drops the claims on unrecorded numbers if the reader or its node knows of a fork, or the reader has just accepted a gap.
+// A fork at one number proves nothing about another, but the reader may have crossed at any number above it.
+func (t *tree) weighClaims(history History) {
+	forked := func(b *branch) bool {
+		beside := func(other *branch) bool { return other != b && other.low <= b.first }
+		crossed, afterGap := b.low > 1 || t.forgot || slices.ContainsFunc(t.branches, beside), b.first > b.last
+		return b.below == unrecorded && (crossed || afterGap || history.ShowsFork(b.first))
+	}
+	if slices.ContainsFunc(t.branches, forked) {
+		t.dropClaims()
+	}
+}
+
+func (t *tree) dropClaims() {
+	for _, b := range t.branches {
+		if b.below == unrecorded {
+			b.below = noVersion
+		}
+	}
+}
 
 // old reads 8 or 16 hex digits, with or without 0x. The low half is a ref. The high half is zero,
 // or how far back the last ancestor lies that the reader may not have heard of.
@@ -57,6 +89,9 @@ func (old oldMark) mark() Mark {
 	}
 	t := oldTree(old.Position, old.ref, old.depth)
 	t.trail, t.main().below, t.began = old.trail, unrecorded, 0
+	if old.depth >= old.Seq { // a crossing that low cannot show
+		t.dropClaims()
+	}
 	for seq := old.Seq - min(old.Seq, oldAnchors*oldAnchorEvery) + 1; seq < old.Seq; seq++ {
 		if seq%oldAnchorEvery == 0 {
 			t.main().anchors = append(t.main().anchors, anchor{seq, old.ring[seq/oldAnchorEvery%oldAnchors]})

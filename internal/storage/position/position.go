@@ -71,7 +71,7 @@ func (m Mark) Skip(last uint64) Mark {
 	}
 	t := m.tree()
 	began := t.began
-	if t.main().ref == 0 && t.main().below == uncontested {
+	if t.main().ref == 0 && t.main().below != noVersion {
 		began = t.Seq // no ref will name the blocks before the gap
 	}
 	t.skip(last)

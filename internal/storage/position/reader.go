@@ -253,7 +253,7 @@ func (r *Reader) lookAtAll(last uint64, near ...uint64) {
 func (r *Reader) Take(h *block.Header, network Network) {
 	if len(r.trail) > 0 {
 		r.followTrail(r.history)
-		r.trail = nil
+		r.dropTrail()
 		r.lookAtAll(r.Seq + 1)
 	}
 	next, unnamed := h.Seq > r.Seq, r.main().ref == 0
@@ -274,7 +274,7 @@ func (r *Reader) Take(h *block.Header, network Network) {
 
 // take moves the reader over one of the held versions of a number.
 func (r *Reader) take(b Block, versions []Block, network Network) {
-	r.trail = nil
+	r.dropTrail()
 	left := r.main()
 	on := left
 	if b.Seq > r.Seq && r.name().precedes(&verdict{Block: b}) {

@@ -26,12 +26,20 @@ func (t *tree) followTrail(history History) {
 		}
 		if binary.BigEndian.Uint32(h.Prev[:]) != t.trail[at.seq-1-oldest] {
 			t.keepStartOfTrail(v)
-			t.trail = nil
+			t.dropTrail()
 			return
 		}
 		at = name{anchor{at.seq - 1, refOf(h.Parent)}, h.Prev}
 		main.first = max(main.low, min(main.first, at.seq))
 	}
+}
+
+// dropTrail forgets the trail. Unless headers have borne out all of it, that may forget a crossing, so the claim below it goes too.
+func (t *tree) dropTrail() {
+	if len(t.trail) > 0 && t.main().first > t.oldestOfTrail() {
+		t.dropClaims()
+	}
+	t.trail = nil
 }
 
 // keepStartOfTrail makes a branch of the held blocks that the reader took before it crossed.

@@ -82,17 +82,16 @@ type claim uint8
 const (
 	// uncontested blocks count for a reader that means to [Skip] them.
 	uncontested claim = iota
-	// No block counts of the unrecorded numbers below an [Old] position. Its reader may have crossed from a branch
-	// that is lost, and so contests nothing.
+	// The unrecorded numbers below an [Old] position count as uncontested ones do, until a fork is known: see weighClaims.
 	unrecorded
-	// noVersion counts for the numbers of a gap.
+	// noVersion counts for the numbers of a gap, below an [Unknown] position, and for unrecorded ones after a fork.
 	noVersion
 	claimBits = 2
 )
 
 // bottom returns the lowest number of which the branch claims a block.
 func (b *branch) bottom() uint64 {
-	if b.below != uncontested {
+	if b.below == noVersion {
 		return b.first
 	}
 	return b.low
@@ -176,7 +175,7 @@ func (t *tree) skip(last uint64) {
 	if last <= t.Seq {
 		return
 	}
-	if t.trail = nil; t.main().ref != 0 {
+	if t.dropTrail(); t.main().ref != 0 {
 		t.branches = slices.Insert(t.branches, 0, &branch{low: t.Seq + 1, first: t.Seq + 1})
 	} else if t.main().first > t.main().low && t.main().low <= t.vague {
 		t.main().first = t.Seq + 1 // the hash that named this number's version goes

@@ -63,6 +63,9 @@ func newView(history History, first, last uint64, near ...uint64) *view {
 // It folds none of the numbers that are given as near.
 func (t *tree) judge(history History, first, last uint64, near ...uint64) *view {
 	t.followTrail(history)
+	if first == 0 { // a reader that looked at fewer blocks would not come back to those that this makes owed
+		t.weighClaims(history)
+	}
 	if last-first > 2*Margin {
 		near = append(t.numbers(), near...)
 	}

@@ -370,19 +370,6 @@ func TestAnOldPositionGetsEveryVersionOfAContestedNumberOnce(t *testing.T) {
 	}
 }
 
-// The reader took other versions of 10 to 12, which are lost. No node knows of a fork.
-func TestAnOldPositionGetsTheBlocksBesideALostBranch(t *testing.T) {
-	items := signed(41)
-	s, at := storeWith(t, items...), st.After(items[39])
-	firstCursor, _ := position.ParseOldCursor("c1", at.Append(nil))
-	for _, old := range []stream.Cursor{firstCursor, parsed(t, at, position.Lineage(fmt.Sprintf("%08x", uint64(items[39].Header.Lineage())>>32)))} {
-		r, f := readerOf(t, nil), stream.Follow(s, old)
-		r.drain(f)
-		r.want(items[9:12], 0)
-		expect(t, stream.Follow(s, f.Cursor()), "")
-	}
-}
-
 func TestACheckpointFollowsEverySibling(t *testing.T) {
 	for _, siblings := range []uint64{1, 30} {
 		s := storeWith(t, signed(40)...)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
-	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -65,28 +64,6 @@ func wantExpiredEndOnce(t *testing.T, siblings []store.Item) {
 	}
 	r.drain(f)
 	r.want(side[3:], 0)
-}
-
-func TestAnOldReaderThatHasHadItsRepeatsGetsNoArchiveLater(t *testing.T) {
-	knownbug.Expect(t, "blocks came again")
-	items := signed(40)
-	upgraded(t, readerOf(t, items[:35]), items).resume(storeWith(t, items...)).want(items, 0)
-}
-
-// An early release handed it other blocks 3 to 5, and then those from 6 on.
-func TestAnOldReaderThatHadCrossedFromALostBranchGetsTheOtherFromAnArchive(t *testing.T) {
-	items := signed(40)
-	r := readerOf(t, slices.Concat(signed(5, otherBytes(3, 5)), items[5:35]))
-	upgraded(t, r, items).resume(storeWith(t, items...)).want(items, len(items))
-}
-
-// upgraded has a reader resume with an old position at block 35, on a node whose history begins after block 30.
-func upgraded(t *testing.T, r *reader, items []store.Item) *reader {
-	s := storeWith(t, items[30:]...)
-	st.Must(t, s.BeginAfter(st.After(items[29])))
-	r.drain(stream.Follow(s, stream.Cursor{position.Old(st.After(items[34]))}))
-	r.repeats = 0
-	return r
 }
 
 // The node holds the same if the key never forked, and another stream reads slowly from below the checkpoint.

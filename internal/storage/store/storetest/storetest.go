@@ -111,6 +111,13 @@ func (h Held) Outline(first, last uint64, _ []uint64) []position.Block { return 
 // Outdated reports whether a block had expired when it was saved.
 func (Held) Outdated(b position.Block, _ uint64) bool { return b.Expired }
 
+// ShowsFork reports whether a number up to one has several bodies.
+func (h Held) ShowsFork(seq uint64) bool {
+	return slices.ContainsFunc(h, func(b position.Block) bool {
+		return b.Seq <= seq && slices.ContainsFunc(h, func(other position.Block) bool { return other.Seq == b.Seq && other.Hash != b.Hash })
+	})
+}
+
 // SavedSince returns the numbers of the blocks after a serial, and the last serial.
 func (h Held) SavedSince(serial uint64) (numbers []uint64, present uint64) {
 	for _, b := range h {

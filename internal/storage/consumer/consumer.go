@@ -50,14 +50,8 @@ type Consumer struct {
 	fallbacks position.Marks
 	// taken is what the marks have proven in this run.
 	taken map[ident.Key]position.Taken
-	// verified has, for this run, the highest block whose header, from a peer, has matched a mark.
-	verified map[ident.Key]position.Witness
 	// traces has how far peers' headers have led down from the marks.
 	traces map[ident.Key]position.Traces
-	// partings has those of the traces that a snapshot keeps, by producer. The lock of the small files guards it.
-	partings []position.Parting
-	// moved is when the last of the marks came.
-	moved time.Duration
 	// created is zero if an earlier release made the consumer.
 	created time.Duration
 }
@@ -88,40 +82,25 @@ func (c *Consumer) Released(producer ident.Key, node Node) uint64 {
 
 func (c *Consumer) evidence(producer ident.Key, node Node) position.Evidence {
 	evidence := node.Evidence(producer)
-	evidence.Now = node.Now()
-	evidence.Acknowledged, evidence.Verified, evidence.Traces = c.moved, c.verified[producer], c.traces[producer]
+	evidence.Traces = c.traces[producer]
 	return evidence
 }
 
-// Unverified returns the numbers whose headers would let the consumer release more than it has.
-// It begins the traces, so the caller must hold a write lock.
-func (c *Consumer) Unverified(producer ident.Key, node Node, released uint64) []uint64 {
-	evidence := c.evidence(producer, node)
-	evidence.Taken, c.traces[producer] = c.taken[producer], evidence.Trace(c.marks[producer])
-	return evidence.Unverified(c.marks[producer], released)
+// Trace begins the traces that would let the consumer release more. The caller must hold a write lock.
+func (c *Consumer) Trace(producer ident.Key, node Node) {
+	c.traces[producer] = c.evidence(producer, node).Trace(c.marks[producer])
 }
 
 // Untraced returns the numbers whose headers would take the consumer's traces further.
 func (c *Consumer) Untraced(producer ident.Key) []uint64 { return c.traces[producer].Awaited() }
 
-// Verify notes a genuine header, if the consumer's mark names it, and reports whether it takes a trace further.
-// The caller must hold a write lock.
-func (c *Consumer) Verify(h *block.Header, published, now time.Duration, node Node) (traced bool) {
-	if h.Seq > c.verified[h.Producer].Seq && c.marks[h.Producer].Names(h) {
-		c.verified[h.Producer] = position.Witness{Seq: h.Seq, Published: published}
-	}
+// Follow reports whether a genuine header takes a trace further. The caller must hold a write lock.
+func (c *Consumer) Follow(h *block.Header, node Node) (traced bool) {
 	traces := c.traces[h.Producer]
-	if traced = traces.Follow(h, node.Evidence(h.Producer).History, now); traced {
+	if traced = traces.Follow(h, node.Evidence(h.Producer).History); traced {
 		c.traces[h.Producer] = traces
 	}
 	return traced
-}
-
-func (c *Consumer) findPartings(node Node) (partings []position.Parting) {
-	for _, producer := range slices.SortedFunc(maps.Keys(c.traces), ident.Key.Compare) {
-		partings = append(partings, c.traces[producer].Partings(node.Evidence(producer).History)...)
-	}
-	return partings
 }
 
 // Astray reports whether the consumer stands above held blocks, at one that may be of another network or branch.
@@ -150,14 +129,11 @@ func (c *Consumer) fallbacksFor(to []position.Mark, node Node) (fallbacks []posi
 	return fallbacks
 }
 
-func (c *Consumer) move(to, fallbacks []position.Mark, at time.Duration) {
-	c.moved = at
+func (c *Consumer) move(to, fallbacks []position.Mark) {
 	for _, m := range to {
 		if !m.After(c.marks[m.Producer]) {
 			delete(c.taken, m.Producer)
-			delete(c.verified, m.Producer)
 			delete(c.traces, m.Producer)
-			c.partings = slices.DeleteFunc(c.partings, func(p position.Parting) bool { return p.Lowest.Producer == m.Producer })
 		}
 		c.marks[m.Producer] = m
 		delete(c.fallbacks, m.Producer)
@@ -170,8 +146,7 @@ type Set map[string]*Consumer
 
 func newConsumer() *Consumer {
 	return &Consumer{
-		marks: position.Marks{}, fallbacks: position.Marks{}, taken: map[ident.Key]position.Taken{}, verified: map[ident.Key]position.Witness{},
-		traces: map[ident.Key]position.Traces{},
+		marks: position.Marks{}, fallbacks: position.Marks{}, taken: map[ident.Key]position.Taken{}, traces: map[ident.Key]position.Traces{},
 	}
 }
 
@@ -231,7 +206,7 @@ func (all Set) With(name string, after []position.Mark, node Node) (Set, error) 
 	all = maps.Clone(all)
 	all[name] = newConsumer()
 	all[name].marks.Advance(after...)
-	all[name].moved, all[name].created = node.Now(), node.Now()
+	all[name].created = node.Now()
 	return all, nil
 }
 
@@ -249,7 +224,6 @@ func (all Set) Without(name string) (Set, error) {
 type Ack struct {
 	name          string
 	to, fallbacks []position.Mark
-	at            time.Duration
 	// Back says that it moves the consumer back, from a mark that is astray.
 	Back bool
 }
@@ -259,7 +233,7 @@ func (a Ack) Empty() bool { return len(a.to) == 0 }
 
 // Judge returns what an acknowledgement changes. Its cost does not depend on the producers that it leaves out.
 func (all Set) Judge(name string, through []position.Mark, node Node) (Ack, error) {
-	c, ack := all[name], Ack{name: name, at: node.Now()}
+	c, ack := all[name], Ack{name: name}
 	switch {
 	case c == nil:
 		return Ack{}, ErrUnknown
@@ -282,14 +256,14 @@ func (all Set) Judge(name string, through []position.Mark, node Node) (Ack, erro
 }
 
 // Apply moves a consumer.
-func (all Set) Apply(a Ack) { all[a.name].move(a.to, a.fallbacks, a.at) }
+func (all Set) Apply(a Ack) { all[a.name].move(a.to, a.fallbacks) }
 
 // After returns a set in which an acknowledgement has been applied, and leaves this one as it is.
 func (all Set) After(a Ack) Set {
 	all = maps.Clone(all)
 	before := all[a.name]
 	all[a.name] = newConsumer()
-	all[a.name].created, all[a.name].partings = before.created, slices.Clone(before.partings)
+	all[a.name].created = before.created
 	maps.Copy(all[a.name].traces, before.traces)
 	maps.Copy(all[a.name].marks, before.marks)
 	maps.Copy(all[a.name].fallbacks, before.fallbacks)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/storage/blocklog"
 	"github.com/larkcast/larkcast/internal/storage/position"
 )
 
@@ -13,16 +12,8 @@ type Record struct {
 	Name string `json:"name"`
 	list
 	Fallbacks list                `json:"proven,omitzero"`
-	At        time.Duration       `json:"at_ns,omitempty"`      // on the store's clock
-	Created   time.Duration       `json:"created_ns,omitempty"` // likewise, in a snapshot
-	Partings  []parting           `json:"partings,omitempty"`   // in a snapshot
+	Created   time.Duration       `json:"created_ns,omitempty"` // on the store's clock, in a snapshot
 	Format1   []position.Position `json:"acked,omitempty"`
-}
-
-// parting is a position.Parting in JSON.
-type parting struct {
-	position.Parting
-	Header []byte `json:"header"`
 }
 
 // list is some marks. An earlier release finds none in one that this release wrote, and so keeps every block.
@@ -49,18 +40,15 @@ func (r *Record) marks() []position.Mark {
 
 // Record returns what is to be stored of an acknowledgement.
 func (a Ack) Record() Record {
-	return Record{Name: a.name, list: listOf(a.to), Fallbacks: listOf(a.fallbacks), At: a.at}
+	return Record{Name: a.name, list: listOf(a.to), Fallbacks: listOf(a.fallbacks)}
 }
 
 // Records returns a snapshot.
 func (all Set) Records() (records []Record) {
 	for _, name := range all.Names() {
 		c := all[name]
-		r := Ack{name: name, to: c.marks.Sorted(), fallbacks: c.fallbacks.Sorted(), at: c.moved}.Record()
+		r := Ack{name: name, to: c.marks.Sorted(), fallbacks: c.fallbacks.Sorted()}.Record()
 		r.Created = c.created
-		for _, p := range c.partings {
-			r.Partings = append(r.Partings, parting{p, blocklog.AppendHeader(nil, p.Lowest)})
-		}
 		records = append(records, r)
 	}
 	return records
@@ -81,18 +69,6 @@ func (all Set) Replay(records []Record, node Node) {
 	for _, r := range records {
 		c, to := all[r.Name], r.marks()
 		c.created = max(c.created, r.Created)
-		c.move(to, slices.Concat(r.Fallbacks.parse(), c.fallbacksFor(to, node)), r.At)
-		for _, p := range r.Partings {
-			c.resume(p)
-		}
-	}
-}
-
-func (c *Consumer) resume(p parting) {
-	if h, ok := blocklog.ParseHeader(p.Header); ok {
-		p.Lowest = h
-		traces := c.traces[h.Producer]
-		traces.Resume(p.Parting)
-		c.traces[h.Producer], c.partings = traces, append(c.partings, p.Parting)
+		c.move(to, slices.Concat(r.Fallbacks.parse(), c.fallbacksFor(to, node)))
 	}
 }

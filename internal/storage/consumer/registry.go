@@ -84,7 +84,7 @@ func (r *Registry) Replay() {
 
 func (r *Registry) snapshot() any { return r.Set.Records() }
 
-// Mend writes the partings that have changed, and again what is no longer among some files. The caller holds the lock of the small files.
+// Mend writes again what is no longer among some files. The caller holds the lock of the small files.
 func (r *Registry) Mend(files map[string]int64) (err error) {
 	if len(r.Set) > 0 && (r.log.Lost(files) || r.log.Empty(files)) {
 		err = r.replace(r.Set)
@@ -92,36 +92,14 @@ func (r *Registry) Mend(files map[string]int64) (err error) {
 	if _, marked := files[consumersMarker]; !marked && len(r.Set) > 0 && err == nil {
 		err = r.mark()
 	}
-	return errors.Join(err, r.writePartings(), r.log.Undo(r.snapshot))
-}
-
-// writePartings makes a snapshot if the consumers' partings have changed. If that fails the next one leaves out the new ones,
-// so that they keep no acknowledgement off a full disk.
-func (r *Registry) writePartings() (err error) {
-	before := map[*Consumer][]position.Parting{}
-	r.mu.Lock()
-	for _, c := range r.Set {
-		if found := c.findPartings(r.node); !slices.Equal(found, c.partings) {
-			before[c], c.partings = c.partings, found
-		}
-	}
-	r.mu.Unlock()
-	if len(before) == 0 {
-		return nil
-	}
-	if err = r.replace(r.Set); err != nil {
-		for c, partings := range before {
-			c.partings = partings
-		}
-	}
-	return err
+	return errors.Join(err, r.log.Undo(r.snapshot))
 }
 
 // Close makes later changes fail with an error. The caller holds the lock of the small files.
 func (r *Registry) Close(closed error) error {
 	r.closed = closed
 	defer r.log.Close(r.snapshot)
-	return errors.Join(r.writePartings(), r.log.Undo(r.snapshot))
+	return r.log.Undo(r.snapshot)
 }
 
 func (r *Registry) mark() error {

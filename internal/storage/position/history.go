@@ -22,8 +22,6 @@ type Block struct {
 	Lineage block.Ref     // the header's, worked out once
 	Saved   time.Duration // on the store's clock
 	Serial  uint64        // rises in the order of saving, within one run
-	// Published is when the block was published at the latest, on the store's clock with its downtime added.
-	Published time.Duration
 	// Archived says that it was fetched from before the node's history, or that its number has expired here.
 	Archived bool
 	// Unasked says that it is Archived, but came inside the window and for no reader.

@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/position"
@@ -28,8 +27,7 @@ var (
 func taken(items ...store.Item) position.Mark { return st.Taken(network, items...)[0] }
 
 func evidence(reach uint64, held ...store.Item) position.Evidence {
-	none := func(time.Duration) time.Duration { return 0 }
-	return position.Evidence{History: st.History(held...), Network: position.NetworkOf(network), Reach: reach, Full: true, Downtime: none}
+	return position.Evidence{History: st.History(held...), Network: position.NetworkOf(network), Reach: reach}
 }
 
 func TestALineageGivesItsMarkBackAfterEveryEvent(t *testing.T) {
@@ -78,7 +76,7 @@ func TestALineageIsAcceptedOnlyBesideItsOwnHashOrNone(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUneditedPositionOfThisNetworkReleasesWithoutAHeldHeader(t *testing.T) {
+func TestAPositionAheadReleasesOnlyWhatPeersHeadersProve(t *testing.T) {
 	own := taken(chain...)
 	edited := func(hash ident.Hash) position.Mark {
 		m, err := position.Parse(position.Position{Producer: st.Alice, Seq: own.Seq, Hash: hash}, unsealed)
@@ -92,17 +90,20 @@ func TestOnlyAnUneditedPositionOfThisNetworkReleasesWithoutAHeldHeader(t *testin
 		also            []store.Item
 	}{
 		"given out here":           {mark: own, reach: 40, released: 40},
-		"beyond the producer":      {mark: own, reach: 39},
-		"contradicted by a header": {mark: own, reach: 40, also: otherTop},
-		"of another network":       {mark: st.Taken("other", chain...)[0], reach: 40},
-		"without a lineage":        {mark: position.Mark{Position: own.Position}, reach: 40},
-		"with another hash":        {mark: edited(ident.Hash{1}), reach: 40},
+		"beyond the producer":      {mark: own, reach: 39, released: 5},
+		"contradicted by a header": {mark: own, reach: 40, also: otherTop, released: 39},
+		"of another network":       {mark: st.Taken("other", st.Extend(position.Position{Producer: st.Alice}, "other", 40)...)[0], reach: 40},
+		"without a lineage":        {mark: position.Mark{Position: own.Position}, reach: 40, released: 5},
+		"with another hash":        {mark: edited(ident.Hash{1}), reach: 40, released: 5},
 	} {
 		node := evidence(c.reach, slices.Concat(chain[:5], c.also)...)
 		if got, _ := node.Released(c.mark); got != 0 {
 			t.Errorf("a position %s releases up to %d before any header has matched", name, got)
 		}
-		node.Verified.Seq = 32
+		node.Traces = node.Trace(c.mark)
+		for _, item := range slices.Backward(chain) {
+			node.Traces.Follow(item.Header, node.History)
+		}
 		if got, _ := node.Released(c.mark); got != c.released {
 			t.Errorf("a position %s releases up to %d, want %d", name, got, c.released)
 		}

@@ -3,13 +3,9 @@ package position
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
-
-// ageSlack covers the time in transit that a block's age leaves out, and the lag of a store's clock.
-const ageSlack = time.Minute
 
 // Evidence is what a node knows of one producer, by which it judges a mark from outside.
 type Evidence struct {
@@ -17,21 +13,7 @@ type Evidence struct {
 	Network Network
 	Reach   uint64 // the highest number that the producer is known to have used
 	Taken   Taken  // what the reader's marks have proven before
-	Full    bool   // the node needs room for the producer's next blocks
-	// Acknowledged is a time, on the store's clock, by which the reader had come to its mark.
-	Acknowledged time.Duration
-	// Downtime returns for how long the store had been closed by such a time.
-	Downtime func(time.Duration) time.Duration
-	// Verified is the highest block whose header, from a peer, has matched one of the reader's marks.
-	Verified Witness
-	Traces   Traces
-	Now      time.Duration // on the store's clock
-}
-
-// Witness is a block that a reader has taken. None of its ancestors was published after it.
-type Witness struct {
-	Seq       uint64
-	Published time.Duration // like a Block's
+	Traces  Traces
 }
 
 // Taken says that a reader has every block up to a number that was saved by a serial. Pruning may remove the headers
@@ -82,13 +64,6 @@ func (e Evidence) Astray(m Mark) bool {
 	return m.Seq > e.Reach || m.network != e.Network && !t.open()
 }
 
-// presumesTaken reports whether a doubtful block goes on a mark's word. If no peer has the headers that would
-// settle it, a full node would stop for good. But no reader has had a block that was published after its acknowledgement.
-// And a mark may be of another branch, or from before the network was reset, unless it names a higher and younger block.
-func (e Evidence) presumesTaken(b Block) bool {
-	return e.Full && e.Now >= e.Traces.until && b.Seq < e.Verified.Seq && b.Published <= e.Verified.Published && b.Published <= e.Acknowledged+e.Downtime(e.Acknowledged)+ageSlack
-}
-
 // Released returns the number up to which a stream from a mark would hand over none of the held blocks.
 // Hidden blocks may yet turn out to be owed, so a mark that is astray keeps those above the last block that bears it out.
 // taken ends below the first hidden one.
@@ -102,25 +77,15 @@ func (e Evidence) Released(m Mark) (through uint64, taken Taken) {
 		if b.taken {
 			borneOut = b.Seq
 		}
-		if b.taken && b.Seq > e.Verified.Seq {
-			e.Verified = Witness{b.Seq, b.Published}
-		}
-	}
-	if e.Verified.Seq < m.Seq && e.Confirms(m) {
-		e.Verified = Witness{m.Seq, e.History.Between(m.Seq, m.Seq+1)[0].Published}
 	}
 	taken.seq = m.Seq
 	_, taken.serial = e.History.SavedSince(math.MaxUint64)
-	doubted := func(b Block) bool { return !e.presumesTaken(b) }
-	for i, b := range blocks {
+	for _, b := range blocks {
 		if !b.taken {
 			taken.seq = min(taken.seq, b.Seq-1)
 		}
-		if b.owed() || b.hidden && astray && b.Seq > borneOut || b.doubtful && b.parted && !b.taken {
+		if b.owed() || b.hidden && astray && b.Seq > borneOut || b.doubtful && !b.taken {
 			return b.Seq - 1, taken
-		}
-		if b.doubtful && !b.taken && doubted(b.Block) {
-			return Lowest(e.History, blocks[max(i-1, 0)].Block, b.Block, doubted).Seq - 1, taken
 		}
 		through = b.Seq
 	}

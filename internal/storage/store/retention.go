@@ -26,10 +26,10 @@ type retention struct {
 	network       position.Network
 	window, grace time.Duration
 
-	atPeers    map[ident.Key]PeersRange
-	astray     []string     // the consumers that were, at the last Prune
-	unverified []Unverified // likewise
-	doubtful   []ident.Key  // likewise: see awaitsPeers
+	atPeers  map[ident.Key]PeersRange
+	astray   []string    // the consumers that were, at the last Prune
+	tracing  []ident.Key // likewise
+	doubtful []ident.Key // likewise: see awaitsPeers
 }
 
 // outdated returns the number up to which a producer's blocks may make room, though the store's clock, which stands
@@ -72,10 +72,10 @@ func (r *retention) awaitsPeers(h *history, released uint64) bool {
 // dropExpired takes the lock for one producer at a time, so that no query waits for all.
 func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position) {
 	var (
-		unverified []Unverified
-		doubtful   []ident.Key
-		laggards   = map[string]bool{}
-		astray     = map[string]bool{}
+		tracing  []ident.Key
+		doubtful []ident.Key
+		laggards = map[string]bool{}
+		astray   = map[string]bool{}
 	)
 	for _, h := range all {
 		mu.Lock()
@@ -91,9 +91,9 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 		r.index.storeEnds(h)
 		h.forgetPruned(r.index.clock - r.window)
 		r.index.releaseAside(h, released, func(a *aside) bool { return r.index.clock-a.Saved >= r.window+r.grace })
-		h.laggards, h.unverified = nil, r.unverifiedOf(h, released)
-		if len(h.unverified) > 0 {
-			unverified = append(unverified, Unverified{h.beforeBase.Producer, h.unverified})
+		h.laggards, h.tracing = nil, r.beginTraces(h, released)
+		if h.tracing {
+			tracing = append(tracing, h.beforeBase.Producer)
 		}
 		if r.awaitsPeers(h, released) {
 			doubtful = append(doubtful, h.beforeBase.Producer)
@@ -113,7 +113,7 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 	mu.Lock()
 	defer mu.Unlock()
 	r.space.laggards = slices.Sorted(maps.Keys(laggards))
-	r.astray, r.unverified, r.doubtful = slices.Sorted(maps.Keys(astray)), unverified, doubtful
+	r.astray, r.tracing, r.doubtful = slices.Sorted(maps.Keys(astray)), tracing, doubtful
 	r.index.conflicts = slices.DeleteFunc(r.index.conflicts, func(c Conflict) bool {
 		return len(r.index.of(c.Producer).versions(c.Seq)) == 0
 	})
@@ -254,10 +254,7 @@ func (r *retention) dropThrough(h *history, seq uint64, stays func(*entry) bool)
 // Evidence, Knows and Now make it the consumer.Node by which acknowledgements are judged.
 func (r *retention) Evidence(producer ident.Key) position.Evidence {
 	h := r.index.of(producer)
-	evidence := position.Evidence{
-		History: held{r, producer, alreadyLocked{}}, Network: r.network, Reach: r.atPeers[producer].Last,
-		Full: r.space.needsRoom(h), Acknowledged: r.Now(), Downtime: r.index.downtime,
-	}
+	evidence := position.Evidence{History: held{r, producer, alreadyLocked{}}, Network: r.network, Reach: r.atPeers[producer].Last}
 	if h.latest != nil {
 		evidence.Reach = max(evidence.Reach, h.latest.Seq)
 	}

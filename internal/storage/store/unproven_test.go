@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -118,10 +117,20 @@ func TestAConsumerAheadOfAStoreThatItsUnreleasedBlocksFillMakesRoom(t *testing.T
 		st.Must(t, s.Consumers.Ack("app", st.Taken("", chain...)))
 		if length == 40 {
 			s.SetPeersRanges(map[ident.Key]store.PeersRange{st.Alice: {Last: 40}})
-			s.Verify(chain[31].Header, 0, 0) // an anchor will do
+			showHeaders(t, s, 0, chain[8:32]) // from an anchor on will do
 		}
 		st.Must(t, s.Prune(3*st.Retention))
 		st.Save(t, s, 3*st.Retention, chain[8:15]...)
+	}
+}
+
+// showHeaders has a full store prune, and peers show it the headers that it then asks for.
+func showHeaders(t *testing.T, s *store.Store, now time.Duration, items []store.Item) {
+	st.Must(t, s.Prune(now))
+	for _, item := range slices.Backward(items) {
+		if s.AwaitsHeader(item.Header) {
+			s.Trace(item.Header)
+		}
 	}
 }
 
@@ -163,29 +172,23 @@ func TestANodeFarBehindAResetNetworkKeepsItsBlocksFromAnOldPosition(t *testing.T
 	}
 }
 
-func TestAPeerThatKeepsTheHistoryFromBeforeAResetMakesNoOldPositionReleaseNewBlocks(t *testing.T) {
-	wantKeptFromAnotherBranch(t, time.Minute)
-}
-
-// The node sees the same as when the reader's branch is its own, and must then make room.
 func TestAPositionFarAheadOnAYoungerBranchReleasesNothingOnAFullNode(t *testing.T) {
-	knownbug.Expect(t, "the count of unread blocks")
-	wantKeptFromAnotherBranch(t, 0)
+	for _, lowest := range []int{1, 50, 100} { // the last header that peers show
+		s, other, chain := small(t, memfs.New()), st.Extend(store.Position{Producer: st.Alice}, "another branch", 100), largeChain(11)
+		st.Must(t, s.Consumers.Create("app", nil))
+		st.Save(t, s, time.Second, chain[:10]...)
+		st.Must(t, s.Consumers.Ack("app", st.Taken("", other...)))
+		s.SetPeersRanges(map[ident.Key]store.PeersRange{st.Alice: {Last: 100}})
+		showHeaders(t, s, time.Minute, other[lowest-1:])
+		st.Must(t, s.Prune(3*st.Retention))
+		wantEqual(t, "the count of unread blocks", s.Count(st.Alice), 10)
+		if err := s.Save(chain[10].Header, chain[10].Body, 0, 3*st.Retention); !errors.Is(err, store.ErrFull) || !strings.HasSuffix(err.Error(), ": app") {
+			t.Errorf("the next block gets %v, which should name the consumer", err)
+		}
+	}
 }
 
-// wantKeptFromAnotherBranch has a peer show a full store the last header of that branch, with an age.
-func wantKeptFromAnotherBranch(t *testing.T, age time.Duration) {
-	s, other, chain := small(t, memfs.New()), st.Extend(store.Position{Producer: st.Alice}, "another branch", 100), largeChain(10)
-	st.Must(t, s.Consumers.Create("app", nil))
-	st.Save(t, s, time.Second, chain...)
-	st.Must(t, s.Consumers.Ack("app", st.Taken("", other...)))
-	s.SetPeersRanges(map[ident.Key]store.PeersRange{st.Alice: {Last: 100}})
-	s.Verify(other[99].Header, age, time.Minute)
-	st.Must(t, s.Prune(3*st.Retention))
-	wantEqual(t, "the count of unread blocks", s.Count(st.Alice), 10)
-}
-
-func TestAFullStoreRemembersWhereItsReadersBranchParts(t *testing.T) {
+func TestAFullStoreKeepsTheBlocksBesideItsReadersBranch(t *testing.T) {
 	for _, lowest := range []uint64{9, 10, 11} { // the last header that peers show
 		disk, chain := memfs.New(), largeChain(10)
 		s, other := small(t, disk), slices.Concat(chain[:8], st.Extend(st.After(chain[7]), "another branch", 93))
@@ -201,7 +204,7 @@ func TestAFullStoreRemembersWhereItsReadersBranchParts(t *testing.T) {
 		st.Must(t, s.Consumers.Ack("app", st.Taken("", other[:100]...)))
 		prune(s, time.Minute)
 		for seq := uint64(100); seq >= lowest; seq-- {
-			s.Verify(other[seq-1].Header, 0, time.Minute)
+			s.Trace(other[seq-1].Header)
 		}
 		if lowest == 9 {
 			st.Must(t, s.Close())
@@ -212,7 +215,7 @@ func TestAFullStoreRemembersWhereItsReadersBranchParts(t *testing.T) {
 		for range 2 {
 			disk = disk.Clone()
 			s = small(t, disk)
-			s.Verify(other[99].Header, 0, 0)
+			s.Trace(other[99].Header)
 			prune(s, 3*st.Retention)
 			if !s.Has(chain[8].Header) || !s.Has(chain[9].Header) {
 				t.Fatalf("traced to block %d, it holds only %v after a restart", lowest, s.Ranges(st.Alice))
@@ -224,7 +227,7 @@ func TestAFullStoreRemembersWhereItsReadersBranchParts(t *testing.T) {
 	}
 }
 
-func TestAFullStoreRemembersWhenItsConsumerAcknowledged(t *testing.T) {
+func TestAFullStoreTracesItsConsumerAfterARestart(t *testing.T) {
 	disk, chain := memfs.New(), largeChain(40)
 	s := small(t, disk)
 	st.Must(t, s.Consumers.Create("app", nil))
@@ -234,7 +237,7 @@ func TestAFullStoreRemembersWhenItsConsumerAcknowledged(t *testing.T) {
 	st.Must(t, s.Close())
 	for _, s := range []*store.Store{small(t, crashed), small(t, disk)} {
 		s.SetPeersRanges(map[ident.Key]store.PeersRange{st.Alice: {Last: 40}})
-		s.Verify(chain[39].Header, 0, 0)
+		showHeaders(t, s, 0, chain)
 		st.Must(t, s.Prune(3*st.Retention))
 		wantEqual(t, "the count of blocks", s.Count(st.Alice), 0)
 	}
@@ -281,10 +284,12 @@ func TestAPositionInAHoleReleasesBlocksOnlyIfAHeaderNamesIt(t *testing.T) {
 			st.Must(t, s.Consumers.Create("app", nil))
 			st.Must(t, s.Consumers.Ack("app", []store.Mark{{Position: c.at}}))
 			st.Save(t, s, 0, chain[10:]...)
+			showHeaders(t, s, 0, chain)
 			st.Must(t, s.Prune(3*st.Retention))
 			wantEqual(t, "the last block that is pruned", s.BeginsAfter(st.Alice).Seq, c.base)
 
 			st.Must(t, s.Consumers.Ack("app", st.Marks(chain[11])))
+			showHeaders(t, s, 3*st.Retention, chain)
 			st.Must(t, s.Prune(3*st.Retention))
 			wantEqual(t, "the count of blocks", s.Count(st.Alice), 0)
 		})

@@ -153,8 +153,7 @@ func TestFoldsChangeNoAnswer(t *testing.T) {
 					t.Errorf("seed %d, move %d: with folds mark %d is\n%s, want\n%s", seed, move, i, gotMarks[i].Lineage(), want.Lineage())
 				}
 			}
-			e := position.Evidence{Network: 1, Reach: 1000, Full: true, Verified: position.Witness{Seq: r.Uint64N(600), Published: time.Hour}}
-			e.Downtime = func(time.Duration) time.Duration { return 0 }
+			e := position.Evidence{Network: 1, Reach: 1000}
 			for _, m = range wantMarks[:1+r.IntN(len(wantMarks))] {
 				e.History = folded
 				got, gotTaken := e.Released(m)

@@ -102,7 +102,7 @@ func (kp *Keeper) Run() {
 			kp.running, kp.failed, kp.prunedFor = false, err != nil, start
 			kp.logs.RefreshChanged()
 			if prunes {
-				kp.askForUnverified()
+				kp.traceConsumers()
 				kp.heads.Inquire(kp.node.Store.AwaitingPeers())
 			}
 			if err != nil {

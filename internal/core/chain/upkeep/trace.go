@@ -10,22 +10,16 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// askForUnverified asks for the headers without which consumers ahead of a full store release nothing.
-// Each pruning asks anew, so producers, numbers and peers are drawn at random, and nothing is retried.
-func (kp *Keeper) askForUnverified() {
-	draw := func(count, of int) []int { return kp.node.Env.Rand.Perm(of)[:min(count, of)] }
-	all := kp.node.Store.Unverified()
-	for _, i := range draw(local.ListBurst, len(all)) {
-		l, numbers := kp.logs.Find(wire.ProducerOf(all[i].Producer)), all[i].Numbers
+// traceConsumers asks for the headers without which consumers ahead of a full store release nothing.
+// Each pruning asks anew, so producers and peers are drawn at random, and nothing is retried.
+func (kp *Keeper) traceConsumers() {
+	all := kp.node.Store.Tracing()
+	for _, i := range kp.node.Env.Rand.Perm(len(all))[:min(local.ListBurst, len(all))] {
+		l := kp.logs.Find(wire.ProducerOf(all[i]))
 		if l == nil {
 			continue
 		}
-		var spans []wire.Span
-		for _, j := range draw(intake.MaxSpans, len(numbers)) {
-			spans = append(spans, wire.Span{First: numbers[j], Last: numbers[j]})
-		}
 		for _, p := range kp.node.Sample(slices.Concat(kp.node.Table.Private(), kp.node.Contacts()), local.Several, nil) {
-			kp.heads.RequestHeaders(l, p, 0, spans, false)
 			kp.Trace(l, p)
 		}
 	}

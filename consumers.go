@@ -2,6 +2,7 @@ package larkcast
 
 import (
 	"errors"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/storage/consumer"
 	"github.com/larkcast/larkcast/internal/storage/position"
@@ -18,15 +19,19 @@ type Consumer struct {
 
 // CreateConsumer durably adds a consumer that has seen everything up to a cursor, or returns the one
 // of that name unchanged. The empty cursor is where the node's history begins, and is [ErrNotReady]
-// until a new node has learnt where that is. Just after a producer was added, the call waits for that, for 10 s at most.
+// until a new node has learnt where that is. Just after a producer was added or blocks were skipped, the call waits for that, for 10 s at most.
 //
 // A name is 1 to 64 letters, digits, '.', '_' or '-'. A node has at most 64 consumers.
 func (n *Node) CreateConsumer(name string, after Cursor) (_ Consumer, err error) {
 	changed := n.store.Changed()
 	cursor, begun := stream.Origin(n.store)
-	for after == "" && !begun && n.store.Begun() && len(n.store.Proposed()) == 0 {
+	late := time.NewTimer(stream.Patience)
+	defer late.Stop()
+	for waits := after == "" && n.store.Begun(); waits && !begun && len(n.store.Proposed()) == 0; {
 		select {
 		case <-changed:
+		case <-late.C:
+			waits = false
 		case <-n.life.Done():
 			return Consumer{}, ErrClosed
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/stream"
@@ -51,7 +50,7 @@ func TestARestartKeepsSkippedBlocksInTheHistory(t *testing.T) {
 }
 
 func TestSkippedBlocksStayInTheHistoryOfANodeThatHoldsNoEarlierOne(t *testing.T) {
-	knownbug.Expect(t, "fresh block")
+	t.Parallel()
 	wantSkippedBlocksDelivered(skippingWorld(t, 0))
 }
 
@@ -69,4 +68,34 @@ func TestAHistoryBeginsAboveSkippedBlocksThatExpiredDuringAStop(t *testing.T) {
 	if origin, _ := stream.Origin(n.Store); origin.Mark(missed[5].Producer).Seq != missed[5].Seq {
 		t.Errorf("a stream without a cursor begins after %v", origin)
 	}
+}
+
+func TestANewStreamWaitsForOneSearchForSkippedBlocksOfUnknownAge(t *testing.T) {
+	t.Parallel()
+	w, n, missed := skippingWorld(t, 0)
+	w.isolate(0, 1)
+	f := stream.FollowFromStart(n.Store)
+	if got := events(f); len(got) > 0 {
+		t.Fatalf("before any search the stream says %+v", got[0])
+	}
+	w.until(20*time.Second, "the search has ended", n.Store.Settled)
+	if got := events(f); len(got) != 1 || got[0].Origin.At(missed[5].Producer).Seq != missed[5].Seq {
+		t.Errorf("with the holders out of reach the stream says %+v", got)
+	}
+	if why := n.Explain(positionOf(missed[0])); why != chain.Skipped {
+		t.Errorf("the absence of a fresh block is %v, want Skipped", why)
+	}
+}
+
+func TestANewStreamGetsTheSkippedBlocksThatTheFirstSearchFinds(t *testing.T) {
+	t.Parallel()
+	w, n, missed := skippingWorld(t, 0)
+	f := stream.FollowFromStart(n.Store)
+	w.isolate()
+	w.redial()
+	var got []stream.Event
+	w.until(20*time.Second, "it has its start and each block", func() bool {
+		got = append(got, events(f)...)
+		return len(got) == 1+len(missed)
+	})
 }

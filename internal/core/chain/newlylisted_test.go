@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -64,7 +63,6 @@ func TestANewStreamWaitsForAKeyThatTheLastRunListedAndCouldNotAskAbout(t *testin
 
 func TestANewStreamWaitsForANewlyListedKeyOnANodeThatIsLongCutOff(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "and a gap: true")
 	wantNoGapAfterListing(t, func(n *node) {
 		n.world.setNetwork(nil, n.rejoinWithOneProducer())
 		n.world.isolate(n.index)
@@ -108,12 +106,36 @@ func TestAKeyThatHasNeverPublishedHoldsUpNewStreamsOnlyBriefly(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n := w.nodes[4]
-	for i, within := range []time.Duration{time.Second, 2 * time.Second} { // the second while no peer answers
+	list := func(key ident.Key) {
 		w.setNetwork(w.nodes, func(lists *network.Network) {
-			lists.Producers = slices.SortedFunc(slices.Values(append(slices.Clone(lists.Producers), w.nodes[1+i].key)), ident.Key.Compare)
+			lists.Producers = slices.SortedFunc(slices.Values(append(slices.Clone(lists.Producers), key)), ident.Key.Compare)
 		})
-		w.until(within, "streams can start", func() bool { _, settled := stream.Origin(n.Store); return settled })
-		w.isolate(n.index)
+	}
+	list(w.nodes[1].key)
+	w.until(time.Second, "streams can start", n.Store.Settled)
+	w.isolate(n.index)
+	list(w.nodes[2].key)
+	if w.clock.RunUntil(5*time.Minute, n.Store.Settled) {
+		t.Fatal("streams start though no peer has answered")
+	}
+	w.isolate()
+	w.redial()
+	w.until(2*time.Second, "streams can start", n.Store.Settled)
+}
+
+func TestANewStreamWaitsForAKeyThatIsListedWhileItsRunningNodeIsCutOff(t *testing.T) {
+	t.Parallel()
+	for _, before := range []time.Duration{0, 15 * time.Second, window / 2} {
+		wantNoGapAfterListing(t, func(n *node) {
+			all := n.rejoinWithOneProducer()
+			n.world.isolate(n.index)
+			n.world.run(before)
+			n.world.setNetwork(nil, all)
+			n.world.setNetwork([]*node{n}, all)
+			n.world.run(11 * time.Second)
+			n.world.isolate()
+			n.world.redial()
+		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,15 +39,34 @@ func TestAFullNodeReleasesNothingForAPositionFromBeforeAReset(t *testing.T) {
 
 func TestAFullNodeAsksItsPeersAboutAPositionAheadAndMakesRoom(t *testing.T) {
 	t.Parallel()
-	for _, idle := range []time.Duration{0, 2 * (window + grace)} { // after which peers have only the latest header
-		w, n := fullAndFarBehind(t)
-		key, f := w.nodes[0].key, stream.Follow(w.nodes[1].Store, nil)
-		events(f)
-		w.run(idle)
-		st.Must(t, n.Store.Consumers.Ack("app", f.Cursor()))
-		if w.run(window + grace + 5*time.Minute); n.Store.Base(key) <= 10 {
-			t.Errorf("after %v of silence it keeps the blocks from %d on", idle, n.Store.Base(key))
-		}
+	w, n := fullAndFarBehind(t)
+	key, f := w.nodes[0].key, stream.Follow(w.nodes[1].Store, nil)
+	events(f)
+	st.Must(t, n.Store.Consumers.Ack("app", f.Cursor()))
+	if w.run(window + grace + 5*time.Minute); n.Store.Base(key) <= 10 {
+		t.Errorf("it keeps the blocks from %d on", n.Store.Base(key))
+	}
+}
+
+func TestAFullNodeWhosePeersHaveNoHeadersNamesItsConsumerUntilThatReadsThere(t *testing.T) {
+	t.Parallel()
+	w, n := fullAndFarBehind(t)
+	key, f := w.nodes[0].key, stream.Follow(w.nodes[1].Store, nil)
+	events(f)
+	w.run(2 * (window + grace)) // after which peers have only the latest header
+	st.Must(t, n.Store.Consumers.Ack("app", f.Cursor()))
+	w.run(window + grace + 5*time.Minute)
+	if named := n.Store.Stats().Laggards; n.Store.Base(key) != 1 || !slices.Equal(named, []string{"app"}) {
+		t.Fatalf("it keeps the blocks from %d on, and names %v", n.Store.Base(key), named)
+	}
+	f = stream.Follow(n.Store, f.Cursor())
+	f.ShareWaits(stream.NewWaits(n.env.Now, n.Ready))
+	events(f)
+	w.run(stream.Patience)
+	events(f)
+	st.Must(t, n.Store.Consumers.Ack("app", f.Cursor()))
+	if w.run(time.Minute); n.Store.Base(key) <= 10 {
+		t.Errorf("once they are read, it keeps the blocks from %d on", n.Store.Base(key))
 	}
 }
 

@@ -1,6 +1,10 @@
 package store
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
 
 // Beginning returns, sorted by producer, the position after which each history begins, for those that
 // do not begin with their first block. One of which no block is held begins after what the peers have evicted.
@@ -20,12 +24,48 @@ func (s *Store) Beginning() (positions []Position) {
 	return positions
 }
 
-// Awaits reports whether a number is skipped, and yet lies after the Beginning.
+// Awaits reports whether a number is skipped, and is not known to have left the window.
 func (s *Store) Awaits(p Position) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	h := s.index.of(p.Producer)
-	return s.index.skipped(h, p.Seq) && p.Seq > s.index.beginning(h).Seq
+	return s.index.skipped(h, p.Seq) && (p.Seq > s.index.beginning(h).Seq || s.index.skipsUndated(h))
+}
+
+// Settled reports whether Beginning is where a stream without a cursor begins.
+func (s *Store) Settled() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.begun && s.proposed == nil && !slices.ContainsFunc(s.index.inOrder, s.index.awaitsSkipSearch)
+}
+
+// AwaitsSkipSearch reports whether a producer's skip keeps the Beginning from being Settled. The caller then searches for its blocks.
+func (s *Store) AwaitsSkipSearch(producer ident.Key) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.index.awaitsSkipSearch(s.index.of(producer))
+}
+
+// NoteSkipSearched says that the search has ended, with or without the blocks. It is not written.
+func (s *Store) NoteSkipSearched(producer ident.Key) {
+	s.update(func() {
+		h := s.index.edit(producer)
+		h.searched = h.skip.Last
+	})
+}
+
+func (x *index) awaitsSkipSearch(h *history) bool {
+	return h.searched != h.skip.Last && x.skipsUndated(h)
+}
+
+// skipsUndated reports whether skipped blocks lie before the beginning, and nothing shows them to have left the window.
+func (x *index) skipsUndated(h *history) bool {
+	if h.skip.Expired || !x.skipped(h, h.beginsAfter().Seq) || x.clock+h.skipStop >= h.skip.Deadline {
+		return false
+	}
+	first := x.beginning(h).Seq + 1
+	old := func(e *entry) bool { return x.ageWithDowntime(e) >= x.window }
+	return first > max(h.skip.First, h.skip.Checkpoint+1) && !slices.ContainsFunc(h.versions(first), old)
 }
 
 // beginning is beginsBeforeSkip, but also takes in skipped blocks that have yet to be fetched, if they follow a held one

@@ -9,7 +9,7 @@ import (
 // Origin returns the cursor at which a node's history begins, once the node has settled that.
 // Its reader may have a snapshot of the checkpoint, which the node knows only by its number and hash.
 func Origin(s *store.Store) (c Cursor, settled bool) {
-	if s.Proposed() != nil || !s.Begun() {
+	if !s.Settled() {
 		return nil, false
 	}
 	marks := expected(s)

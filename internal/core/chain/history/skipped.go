@@ -28,7 +28,7 @@ type skip struct {
 	probe      probe
 }
 
-// probe is how a node behind sentries seeks a skip's blocks, from the number first up.
+// probe is a search for a skip's blocks, from the number first up.
 type probe struct {
 	first uint64 // zero until it has begun
 	asker store.Asker
@@ -86,7 +86,7 @@ func (bs *Bases) noteSkip(l *logs.Log, last uint64) {
 	expired := slices.ContainsFunc(bs.heads.Claims(l), func(cl *heads.Claim) bool {
 		return cl.Row.HasSay() && bs.heads.First(cl) > last && !cl.Skipped
 	})
-	newlyListed := l.Through == 0 && bs.node.Now() < bs.checkpoint.heldUntil
+	newlyListed := l.Through == 0 && bs.checkpoint.locating
 	if (!bs.node.Store.Begun() || newlyListed) && expired {
 		return
 	}
@@ -123,17 +123,30 @@ func (bs *Bases) ReclaimFrom(l *logs.Log, first uint64) {
 	}
 }
 
-// TurnSkips runs each tick.
+// TurnSkips runs each tick. A skip for which streams wait keeps its turn.
 func (bs *Bases) TurnSkips() {
 	all := &bs.skips
 	asked := min(len(all.inTurn), heads.MaxListed)
+	var awaited []*skip
 	for _, s := range all.inTurn[:asked] {
-		if bs.skipOf(s.Producer) == s && s.First <= s.Last {
+		switch {
+		case bs.skipOf(s.Producer) != s:
+		case s.First > s.Last:
+			bs.node.Store.NoteSkipSearched(s.Producer)
+		case bs.node.Store.AwaitsSkipSearch(s.Producer):
+			awaited = append(awaited, s)
+			if bs.probe(s) {
+				bs.node.Store.NoteSkipSearched(s.Producer)
+			}
+		default:
 			all.inTurn = append(all.inTurn, s)
-			bs.seekThroughSentries(s)
+			if bs.node.Table.BehindSentries() {
+				bs.probe(s)
+			}
 		}
 	}
-	all.inTurn = all.inTurn[asked:]
+	all.inTurn = all.inTurn[asked-len(awaited):]
+	copy(all.inTurn, awaited)
 }
 
 // Reclaim seeks the skipped blocks that a chosen peer has inside its window, as it would for a stream.
@@ -158,12 +171,15 @@ func (bs *Bases) Reclaim(l *logs.Log, r *heads.Row, h wire.Head) {
 	}
 }
 
-// seekThroughSentries has sentries fetch skipped blocks, since their heads cannot show what lies below their own base.
-// It goes down from the last in steps that double, and ends at a block that is past the window.
-func (bs *Bases) seekThroughSentries(s *skip) {
+// probe has skipped blocks fetched that no head shows: a sentry's cannot show what lies below its own base, and a holder
+// may be no contact. It goes down from the last in steps that double, and ends at a block that is past the window.
+// It reports whether the search has ended, for good or until it is due again.
+func (bs *Bases) probe(s *skip) (ended bool) {
 	l, p, now := bs.logs.Of(s.Producer), &s.probe, bs.node.Now()
-	if !bs.node.Table.BehindSentries() || p.done || now < p.due || l == nil || !bs.node.Store.Leases.FetchedOnRequest(s.Producer, s.Last) {
-		return
+	if p.done || now < p.due || l == nil {
+		return true
+	} else if !bs.node.Store.Leases.FetchedOnRequest(s.Producer, s.Last) {
+		return false
 	}
 	p.first = cmp.Or(p.first, s.Last)
 	if p.asker == 0 {
@@ -176,7 +192,7 @@ func (bs *Bases) seekThroughSentries(s *skip) {
 		}
 		last, gone := bs.node.Store.Leases.Want(p.asker, s.Producer, seq)
 		if !gone {
-			return
+			return false
 		}
 		seq = last + 1
 	}
@@ -191,7 +207,9 @@ func (bs *Bases) seekThroughSentries(s *skip) {
 		p.done = true
 	default:
 		p.first -= min(p.first-s.First, max(intake.NextInLine, s.Last+1-p.first))
+		return false
 	}
+	return true
 }
 
 // HasSkip reports whether the node has given up on some of a producer's blocks within the last window.

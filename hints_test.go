@@ -47,7 +47,7 @@ func (s choosySigner) Sign(random io.Reader, message []byte, opts crypto.SignerO
 func TestHintsPassAGuardAndOutliveNoAbandonedDraft(t *testing.T) {
 	t.Parallel()
 	nodetest.Virtual(t, func(t *testing.T) {
-		net := nodetest.New(t, 3)
+		net := homeLinks(nodetest.New(t, 3))
 		producer, reader, keys := net.Members[0], net.Members[1], net.ListProducers(2)
 		guard, err := larkcast.CreateGuard(filepath.Join(t.TempDir(), "guard"), keys[0])
 		must(t, err)
@@ -56,33 +56,24 @@ func TestHintsPassAGuardAndOutliveNoAbandonedDraft(t *testing.T) {
 		net.StartAll()
 		guarded, body := larkcast.Draft{Producer: larkcast.Key(keys[0][32:])}, nodetest.Random(500_000)
 
-		// A block can outrun the outline that names its hints, so the blocks go on until one has not.
-		var blocks uint64
-		nodetest.Until(t, "bytes have come from hints", func() bool {
-			if blocks == 10 {
-				t.Fatalf("none of %d blocks has used its hint", blocks)
-			}
-			blocks, body = blocks+1, nodetest.Random(len(body))
-			w := begun(t, producer, guarded, body[:400_000])
-			awaitCount(t, reader, "hints_received", blocks)
-			if _, err := reader.Fetch(larkcast.BlockID{Producer: guarded.Producer, Seq: blocks}); err == nil {
-				t.Error("a hint was taken for a block")
-			}
-			_, err = w.Write(body[400_000:])
-			must(t, err)
-			wantBody(t, reader, sealed(t, w), body)
-			return countOf(reader, "known_bytes") > 0
-		})
+		w := begun(t, producer, guarded, body[:400_000])
+		awaitCount(t, reader, "hints_received", 1)
+		if _, err := reader.Fetch(larkcast.BlockID{Producer: guarded.Producer, Seq: 1}); err == nil {
+			t.Error("a hint was taken for a block")
+		}
+		_, err = w.Write(body[400_000:])
+		must(t, err)
+		wantBody(t, reader, sealed(t, w), body)
 		if countOf(reader, "known_bytes") != 400_000 {
 			t.Errorf("%d bytes came from hints", countOf(reader, "known_bytes"))
 		}
 
-		w := begun(t, producer, guarded, nodetest.Random(len(body)-1))
-		awaitCount(t, reader, "hints_received", blocks+1)
+		w = begun(t, producer, guarded, nodetest.Random(len(body)-1))
+		awaitCount(t, reader, "hints_received", 2)
 		w.Abandon()
 		id := sealed(t, begun(t, producer, guarded, body[1:]))
-		if wantBody(t, reader, id, body[1:]); id.Seq != blocks+1 {
-			t.Errorf("the block after %d is number %d", blocks, id.Seq)
+		if wantBody(t, reader, id, body[1:]); id.Seq != 2 {
+			t.Errorf("the block after 1 is number %d", id.Seq)
 		}
 
 		w = begun(t, producer, larkcast.Draft{Producer: larkcast.Key(keys[1][32:])}, body)

@@ -10,7 +10,7 @@ import (
 func TestABlockIsRebuiltFromAddedLentAndGossipedTransactions(t *testing.T) {
 	t.Parallel()
 	nodetest.Virtual(t, func(t *testing.T) {
-		net, all, lent := nodetest.New(t, 4), mempool{}, mempool{}
+		net, all, lent := homeLinks(nodetest.New(t, 4)), mempool{}, mempool{}
 		producer, m := net.Members[0], net.Members[1]
 		m.Config.Pool, m.Config.PoolSize = lent, 8<<20
 		drafts := []larkcast.Draft{all.draft(), all.draft(), all.draft(), all.draft()}
@@ -37,16 +37,15 @@ func TestABlockIsRebuiltFromAddedLentAndGossipedTransactions(t *testing.T) {
 			status, err := m.Status()
 			return err == nil && status.Pool.Transactions == len(added)+len(posted)
 		})
-		blocks, most := follow(t, m, ""), uint64(0)
+		blocks := follow(t, m, "")
 		for i, d := range drafts {
 			before := counterOf(t, m, "known_bytes")
 			_, err := producer.PublishDraft(nodetest.Context(t), d)
 			must(t, err)
 			expect(t, blocks, uint64(i+1), d.Body)
-			most = max(most, counterOf(t, m, "known_bytes")-before)
-		}
-		if most < 340_000 {
-			t.Errorf("the node knew at most %d of a block's 360,000 public bytes", most)
+			if known := counterOf(t, m, "known_bytes") - before; known < 340_000 {
+				t.Errorf("the node knew %d of the 360,000 public bytes of block %d", known, i+1)
+			}
 		}
 	})
 }

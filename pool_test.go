@@ -58,10 +58,19 @@ func counterOf(t *testing.T, m *nodetest.Member, name string) uint64 {
 	return status.Events[name] + status.Drops[strings.TrimPrefix(name, "drop_")]
 }
 
+// homeLinks makes a block take tens of milliseconds. On faster links it can arrive in the instant in which
+// its head start is looked up, and then the order of goroutines decides which is used.
+func homeLinks(net *nodetest.Net) *nodetest.Net {
+	for _, m := range net.Members {
+		m.Config.UpMbit, m.Config.DownMbit = 100, 100
+	}
+	return net
+}
+
 func TestEveryNodeGetsBlocksWithKnownTransactionsWhateverItsPool(t *testing.T) {
 	t.Parallel()
 	nodetest.Virtual(t, func(t *testing.T) {
-		net, pool := nodetest.New(t, 5), mempool{}
+		net, pool := homeLinks(nodetest.New(t, 5)), mempool{}
 		var drafts []larkcast.Draft
 		for range 7 {
 			drafts = append(drafts, pool.draft())
@@ -72,26 +81,18 @@ func TestEveryNodeGetsBlocksWithKnownTransactionsWhateverItsPool(t *testing.T) {
 		for _, m := range net.StartAll() {
 			streams = append(streams, follow(t, m, ""))
 		}
-		// A block can outrun its list, so the blocks go on until each pool has been used.
-		counters := map[string]*nodetest.Member{"blocks_with_head_start": warm, "drop_wrong_known_bytes": poisoned, "drop_list_pool_busy": hanging}
-		zero, published := maps.Clone(counters), 0
-		defer func() { t.Logf("after %d blocks these are zero: %v", published, slices.Collect(maps.Keys(zero))) }()
-		nodetest.Until(t, "each pool has been used", func() bool {
-			if published == 10*len(drafts) {
-				t.Fatal("a pool is hardly ever used")
-			}
-			d := drafts[published%len(drafts)]
+		for i, d := range drafts {
 			d.Body = append(nodetest.Random(400), d.Body[400:]...) // no pool has the first transaction
 			_, err := net.Members[0].PublishDraft(nodetest.Context(t), d)
 			must(t, err)
-			published++
 			for _, blocks := range streams {
-				expect(t, blocks, uint64(published), d.Body)
+				expect(t, blocks, uint64(i+1), d.Body)
 			}
-			maps.DeleteFunc(zero, func(name string, m *nodetest.Member) bool { return counterOf(t, m, name) > 0 })
-			return published >= len(drafts) && len(zero) == 0
-		})
-		for name, m := range counters {
+		}
+		for name, m := range map[string]*nodetest.Member{"blocks_with_head_start": warm, "drop_wrong_known_bytes": poisoned, "drop_list_pool_busy": hanging} {
+			if counterOf(t, m, name) == 0 {
+				t.Errorf("%s is zero", name)
+			}
 			if n := counterOf(t, m, "drop_bad_encoding") + counterOf(t, m, "drop_forged_shred"); n > 0 {
 				t.Errorf("the node with %s has blamed others %d times", name, n)
 			}

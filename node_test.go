@@ -3,7 +3,6 @@ package larkcast_test
 import (
 	"context"
 	"errors"
-	"flag"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -19,7 +18,6 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	_ = flag.Set("test.parallel", "24") // as a default: these tests mostly wait
 	goleak.VerifyTestMain(m)
 }
 

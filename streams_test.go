@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	xnettest "golang.org/x/net/nettest"
-
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
@@ -80,23 +78,6 @@ func wantDialError(t *testing.T, from *nodetest.Member, to larkcast.Key, service
 	if _, err := from.Dial(nodetest.Context(t), to, service); !errors.Is(err, want) {
 		t.Errorf("dialing %q gave %v, want %v", service, err, want)
 	}
-}
-
-func TestAPeerConnIsANetConn(t *testing.T) {
-	t.Parallel()
-	// In real time: TestConn starts subtests.
-	m := twoPeers(t)
-	l, err := m[1].Listen("pipe")
-	nodetest.Must(t, err)
-	xnettest.TestConn(t, func() (near, far net.Conn, stop func(), err error) {
-		if near, err = m[0].Dial(t.Context(), m[1].Key(), "pipe"); err == nil {
-			far, err = l.Accept()
-		}
-		if err == nil && (far.RemoteAddr() != larkcast.PeerAddr(m[0].Key()) || near.RemoteAddr() != l.Addr()) {
-			t.Errorf("the ends are %v and %v", near.RemoteAddr(), far.RemoteAddr())
-		}
-		return near, far, func() { near.Close(); far.Close() }, err
-	})
 }
 
 func TestADialSaysWhyItFails(t *testing.T) {

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"errors"
-	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,8 +14,7 @@ import (
 func TestMain(m *testing.M) {
 	switch {
 	case len(os.Args) < 2 || strings.HasPrefix(os.Args[1], "-"):
-		_ = flag.Set("test.parallel", "8") // as a default: these tests mostly wait
-		os.Exit(m.Run())
+		os.Exit(m.Run()) // with one test for each core, the default: under -race a test's processes need that much
 	case os.Args[1] == consumeCommand:
 		consume(os.Args[2], os.Args[3])
 	default:

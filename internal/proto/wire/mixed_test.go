@@ -152,40 +152,42 @@ func TestANodeHandlesEveryMessageOfABundle(t *testing.T) {
 
 func TestHalfOfARealNetworkRunsALaterRelease(t *testing.T) {
 	t.Parallel()
-	const nodes = 6
-	net, network := nodetest.New(t, nodes), newMixed(nodes)
-	for i, m := range net.Members {
-		m.NewCore = func(config core.Config) *core.Node {
-			network.configure(i, &config)
-			network.cores[i] = core.New(config)
-			return network.cores[i]
-		}
-	}
-	members := net.StartAll()
-	var streams []*larkcast.VoteStream
-	for _, m := range members {
-		streams = append(streams, m.Votes())
-	}
-	bodies := map[larkcast.Key][]byte{}
-	for _, m := range members {
-		bodies[m.Key()] = nodetest.Random(300_000)
-		m.MustPublish(bodies[m.Key()])
-		nodetest.Must(t, m.Vote([]byte("yes")))
-	}
-	for i, m := range members {
-		awaitBlocks(t, m, bodies)
-		for voters := map[larkcast.Key]bool{m.Key(): true}; len(voters) < nodes; {
-			votes, _, err := streams[i].Next(nodetest.Context(t))
-			nodetest.Must(t, err)
-			for _, vote := range votes {
-				voters[vote.Voter] = true
+	nodetest.Virtual(t, func(t *testing.T) {
+		const nodes = 6
+		net, network := nodetest.New(t, nodes), newMixed(nodes)
+		for i, m := range net.Members {
+			m.NewCore = func(config core.Config) *core.Node {
+				network.configure(i, &config)
+				network.cores[i] = core.New(config)
+				return network.cores[i]
 			}
 		}
-	}
-	for _, m := range members {
-		nodetest.Must(t, m.Close())
-	}
-	network.check(t)
+		members := net.StartAll()
+		var streams []*larkcast.VoteStream
+		for _, m := range members {
+			streams = append(streams, m.Votes())
+		}
+		bodies := map[larkcast.Key][]byte{}
+		for _, m := range members {
+			bodies[m.Key()] = nodetest.Random(300_000)
+			m.MustPublish(bodies[m.Key()])
+			nodetest.Must(t, m.Vote([]byte("yes")))
+		}
+		for i, m := range members {
+			awaitBlocks(t, m, bodies)
+			for voters := map[larkcast.Key]bool{m.Key(): true}; len(voters) < nodes; {
+				votes, _, err := streams[i].Next(nodetest.Context(t))
+				nodetest.Must(t, err)
+				for _, vote := range votes {
+					voters[vote.Voter] = true
+				}
+			}
+		}
+		for _, m := range members {
+			nodetest.Must(t, m.Close())
+		}
+		network.check(t)
+	})
 }
 
 // awaitBlocks reads a member's stream until it has given each producer's block.

@@ -19,7 +19,9 @@ type Status struct {
 	// LagSeconds is how long the node has lately had to wait for a processor. It is 0 on a machine that keeps up.
 	LagSeconds float64 `json:"lag_seconds"`
 
-	Heads   []Head        `json:"heads"`
+	Heads []Head `json:"heads"`
+	// Ends has the last block of each branch of those producers, as an entry that retires its key there.
+	Ends    []Retired     `json:"ends"`
 	CatchUp CatchUpStatus `json:"catch_up"`
 	Peers   PeerStatus    `json:"peers"`
 	Traffic TrafficStatus `json:"traffic"`

@@ -13,15 +13,18 @@ import (
 // key in no list the node takes nothing more, but still tells peers what it has, so that one which lists it
 // gets those blocks or a gap.
 func (c *Chain) SetNetwork(n *network.Network) {
-	c.endings.NoteRemovals(n)
 	c.keys.Reprice(c.node.Network.Limits, n.Limits)
 	c.limiter.Reprice(c.node.Network.Limits, n.Limits)
-	if !sameProducers(c.node.Network, n) {
+	changed := !sameProducers(c.node.Network, n)
+	if changed {
 		c.readiness.ListsChanged()
 		keys := keysOf(n)
 		defer c.locate(sumOf(keys), c.node.Network.Unlisted(keys))
 	}
-	c.node.Network = n
+	earlier := c.node.Network.Producers
+	if c.node.Network = n; changed {
+		c.endings.NoteDepartures(earlier)
+	}
 	c.node.Trust.SetNetwork(n)
 	c.heads.CompareClosed()
 	c.logs.Relist()
@@ -56,13 +59,7 @@ func (c *Chain) locate(sum uint64, added []ident.Key) {
 }
 
 // keysOf returns the keys whose histories a network has.
-func keysOf(n *network.Network) []ident.Key {
-	keys := slices.Concat(n.Producers, n.Former)
-	for _, r := range n.Retired {
-		keys = append(keys, r.Key)
-	}
-	return keys
-}
+func keysOf(n *network.Network) []ident.Key { return slices.Concat(n.Producers, n.Departed()) }
 
 // sumOf does not depend on the order of the keys.
 func sumOf(keys []ident.Key) (sum uint64) {

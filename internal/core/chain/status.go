@@ -37,6 +37,8 @@ type Status struct {
 	Spared []ident.Key
 	// Unlisted has some of the producers whose blocks peers carry, and that this node's lists lack.
 	Unlisted []ident.Key
+	// Departed has some of the keys that peers have removed and whose blocks they hold, and that this node's lists lack.
+	Departed []ident.Key
 	Declined []intake.Declined
 	Excluded []history.Exclusion
 	// Capped has a version of some of the numbers whose further versions are left out, confirmed or not.
@@ -60,7 +62,7 @@ func (c *Chain) Status() Status {
 		Why: c.readiness.Why(), Rate: c.node.Bulk.PullRate(), Fetched: c.saver.Fetched(), Unlisted: c.heads.UnlistedKeys(), Declined: c.wants.Declined(),
 	}
 	s.Ready = s.Why == ""
-	s.Excluded, s.Capped = c.endings.Exclusions(), c.logs.Capped()
+	s.Excluded, s.Departed, s.Capped = c.endings.Exclusions(), c.heads.DepartedKeys(), c.logs.Capped()
 	s.Proposals, s.Proposed = c.bases.Proposals()
 	for _, l := range c.heads.Claimed() {
 		blocks, bytes := c.backlog(l)

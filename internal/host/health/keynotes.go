@@ -2,11 +2,13 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/latency"
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 )
 
 const (
@@ -35,13 +37,16 @@ func (n Node) retiredNotes(s *chain.Status) (notes []Note) {
 	caughtUp := s.Ready && s.BacklogBlocks == 0
 	for _, r := range n.Network.Retired {
 		if last := n.Store.Latest(r.Key); caughtUp && last != nil && last.Seq < r.Seq {
-			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file retires %s at block %d, but the last block that this node "+
-				"has found is %d, with hash %s. If no node that is away has a later one, mend the file.", r.Key, r.Seq, last.Seq, last.Hash)})
+			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file or the members retire %s at block %d, but the last block that this node "+
+				"has found is %d, with hash %s. If no node that is away has a later one, mend the entry.", r.Key, r.Seq, last.Seq, last.Hash)})
 		}
 		lacking := n.Store.Find(r.Key, r.Seq, r.Hash) == nil
 		if held := n.Store.Preferred(r.Key, r.Seq); held != nil && held.Hash != r.Hash && (held.Replaces || lacking) {
-			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file retires %s at block %d with hash %s, but that block has hash %s here. "+
-				"Nodes that lack it will not take it. Mend the file, unless it names the version that was confirmed.", r.Key, r.Seq, r.Hash, held.Hash)})
+			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file or the members retire %s at block %d with hash %s, but that block has hash %s here. "+
+				"Once the key is sealed, nodes that lack it will not take it. Mend the entry, unless it names the version that was confirmed.", r.Key, r.Seq, r.Hash, held.Hash)})
+		} else if !lacking && !slices.ContainsFunc(n.Store.Versions(r.Key, r.Seq), r.Names) {
+			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file or the members retire %s at block %d with lineage %s, but that block has lineage %s here. "+
+				"Once the key is sealed, nodes that lack it will not take it. Mend the entry.", r.Key, r.Seq, r.Lineage, network.EndAt(n.Store.Find(r.Key, r.Seq, r.Hash)).Lineage)})
 		}
 	}
 	return notes

@@ -32,7 +32,7 @@ const forcing = "If the others are gone for good, run `larkcast force-ready`, or
 	"A network of one node needs the line `confirmations = 0` in its network file."
 
 // Including tells how to make nodes take a removed producer's last blocks.
-const Including = "To take it, put the key under [[retired]] in the network file, with the seq and hash of its last block."
+const Including = "To take it, put the key under [[retired]] in the network file or the members, with the seq, hash and lineage of the last block of each branch."
 
 // UnreadyNote says why a node is not ready.
 func UnreadyNote(why chain.Reason) Note {
@@ -64,9 +64,15 @@ func producerNotes(s *chain.Status) (notes []Note) {
 	note(s.Lagging, "behind", "The node lacks blocks of %s that most of its peers have held for 10 s.")
 	note(s.Spared, "backlog", "The node did not wait for the large backlog of %s to get ready, and is still fetching it.")
 	note(s.Unlisted, "producer_unlisted", "Peers carry blocks of %s, which this node does not list as a producer, so it gets none of them. Compare its list with theirs.")
+	note(s.Departed, "former_unlisted", "Peers hold blocks of %s, which they have removed as a producer and this node has never listed, so it gets none of them. "+
+		"If that key was a producer of this network, add it to `former` in the network file or the members.")
 	for _, e := range s.Excluded {
-		notes = append(notes, Note{"block_excluded", fmt.Sprintf("A peer holds block %d of %s, with hash %s, and it may have been confirmed. "+
-			"That key is no longer a producer here, and the node takes none of its blocks after %d. %s", e.Header.Seq, e.Header.Producer, e.Header.Hash, e.After, Including)})
+		taken := fmt.Sprintf("none of its blocks after %d", e.After)
+		if e.Header.Seq <= e.After {
+			taken = "only the blocks that lead to one of its known ends"
+		}
+		notes = append(notes, Note{"block_excluded", fmt.Sprintf("A peer holds block %d of %s, with hash %s and lineage %s, and it may have been confirmed. "+
+			"That key is no longer a producer here, and the node takes %s. %s", e.Header.Seq, e.Header.Producer, e.Header.Hash, network.EndAt(e.Header).Lineage, taken, Including)})
 	}
 	for _, h := range s.Capped {
 		notes = append(notes, Note{"too_many_versions", fmt.Sprintf("Block %d of %s has as many versions as a node takes. Streams leave out any further one, "+

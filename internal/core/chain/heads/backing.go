@@ -23,16 +23,16 @@ func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
 		parts []uint8
 	)
 	for _, cl := range tb.Claims(l) {
-		if cl.backs(l) {
+		if cl.backsRoom(l) {
 			b.End = max(b.End, cl.Last())
 		}
-		if cl.backs(l) && l.Former {
+		if cl.backsRoom(l) && l.Former {
 			tb.countReplica(l, cl)
 		}
 		if !tb.alike(cl) {
 			continue
 		}
-		if cl.backs(l) && !cl.FromSigner(l) && cl.Part > b.One.Part {
+		if cl.backsRoom(l) && !cl.FromSigner(l) && cl.Part > b.One.Part {
 			b.One = store.Holding{Through: cl.Last(), Part: cl.Part}
 		}
 		if respondents.Has(cl.Row) {
@@ -40,7 +40,7 @@ func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
 		}
 	}
 	if b.Confirmable = tb.claimsBy.Of(l).confirmable; l.Retired != nil {
-		b.End, b.Confirmable = l.Retired.Seq, l.Retired.Seq
+		b.End, b.Confirmable = l.Retired[0].Seq, l.Retired[0].Seq
 	}
 	if local.OverHalf(len(parts), respondents.Count) {
 		slices.Sort(parts)
@@ -55,8 +55,8 @@ func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
 	tb.measure(l)
 }
 
-// backs reports whether a claim's word counts for room. A peer that has yet to remove the key lets it go on, so what it holds is no finished history.
-func (cl *Claim) backs(l *logs.Log) bool { return cl.Witnesses(l) && (cl.Closed || !l.Closed()) }
+// backsRoom reports whether a claim's word counts for room. A peer that has yet to remove the key lets it go on, so what it holds is no finished history.
+func (cl *Claim) backsRoom(l *logs.Log) bool { return cl.Backs(l) && (cl.Closed || !l.Closed()) }
 
 // alike reports whether a peer tells a key's part, and has no more room than this node.
 func (tb *Table) alike(cl *Claim) bool { return cl.Part != 0 && tb.node.Store.Matches(cl.RoomKiB) }
@@ -70,7 +70,7 @@ func (tb *Table) measure(l *logs.Log) {
 	var holders []*peer.Peer
 	for _, cl := range tb.Claims(l) {
 		offers := tb.First(cl) <= page[0].First && page[0].First <= cl.Last() && !tb.bases.PutsOff(l, cl) // what is listed is also fetched
-		if offers && cl.backs(l) && cl.Row.State < Silent {
+		if offers && cl.backsRoom(l) && cl.Row.State < Silent {
 			holders = append(holders, cl.Row.Peer)
 		}
 	}

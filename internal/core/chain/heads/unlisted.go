@@ -39,19 +39,25 @@ func (u unlisted) find(name wire.Producer) *stranger {
 // noteUnlisted takes the head of a producer that is not listed here.
 func (tb *Table) noteUnlisted(r *Row, h wire.Head) {
 	tb.endings.SeekExcluded(r, h)
-	s, own := tb.unlisted.find(h.Producer), tb.logs.Find(h.Producer)
+	list, own := &tb.unlisted, tb.logs.Find(h.Producer)
+	if h.Closed {
+		list = &tb.departed
+	}
+	s := list.find(h.Producer)
 	nothingNew := tb.logs.Keeps(own) && h.Top <= own.Top && h.Through <= own.Through && h.Counted <= own.Held() &&
 		!own.LacksLongHeld(&h) && !tb.logs.ShowsSibling(own, &h)
-	noRoom := s == nil && len(tb.unlisted) == maxUnlisted
+	noRoom := s == nil && len(*list) == maxUnlisted
 	hearsay := !r.Chosen && s == nil
-	if hearsay || h.Closed || nothingNew || h.Start > h.Top || noRoom {
+	if hearsay || nothingNew || h.Start > h.Top || noRoom {
 		return
 	}
 	if s == nil {
 		if s = (&stranger{name: h.Producer, since: r.Heard}); own != nil {
 			s.key = own.Key
 		}
-		tb.unlisted = append(tb.unlisted, s)
+		if *list = append(*list, s); h.Closed && tb.firstDeparted == 0 {
+			tb.firstDeparted = r.Heard
+		}
 	}
 	s.heard = r.Heard
 	s.reports = append(slices.DeleteFunc(s.reports, func(old report) bool { return old.row == r }), report{r, h, r.Heard})
@@ -64,6 +70,9 @@ func (tb *Table) noteUnlisted(r *Row, h wire.Head) {
 // Identify takes a peer's headers of an unlisted producer. They show its key, or if that is known, which blocks the node goes without.
 func (tb *Table) Identify(from *peer.Peer, m *wire.Headers) {
 	s, own := tb.unlisted.find(m.Producer), tb.logs.Find(m.Producer)
+	if other := tb.departed.find(m.Producer); s == nil || other != nil && s.key != (ident.Key{}) {
+		s = other
+	}
 	switch {
 	case own != nil && tb.node.Charge(from, local.RequestCost):
 		tb.endings.NoteExcluded(own, from, m.Entries)
@@ -80,7 +89,12 @@ func (tb *Table) Identify(from *peer.Peer, m *wire.Headers) {
 
 // ReviewUnlisted drops the reports that no longer stand.
 func (tb *Table) ReviewUnlisted() {
-	tb.unlisted = slices.DeleteFunc(tb.unlisted, func(s *stranger) bool {
+	tb.dropOutdated(&tb.unlisted)
+	tb.dropOutdated(&tb.departed)
+}
+
+func (tb *Table) dropOutdated(list *unlisted) {
+	*list = slices.DeleteFunc(*list, func(s *stranger) bool {
 		s.reports = slices.DeleteFunc(s.reports, func(r report) bool { return r.row.State == Dropped || r.heard < r.row.AsOf })
 		return len(s.reports) == 0 && tb.node.Now()-s.heard > local.FreshFor // since must outlast the emptying of the table
 	})
@@ -89,7 +103,7 @@ func (tb *Table) ReviewUnlisted() {
 // AdoptListed turns the reports of producers that have joined the lists into claims.
 func (tb *Table) AdoptListed() {
 	tb.ReviewUnlisted()
-	tb.unlisted = slices.DeleteFunc(tb.unlisted, func(s *stranger) bool {
+	adopt := func(s *stranger) bool {
 		_, listed := tb.logs.Listed(s.name)
 		for _, r := range s.reports {
 			if listed {
@@ -97,7 +111,8 @@ func (tb *Table) AdoptListed() {
 			}
 		}
 		return listed
-	})
+	}
+	tb.unlisted, tb.departed = slices.DeleteFunc(tb.unlisted, adopt), slices.DeleteFunc(tb.departed, adopt)
 }
 
 // settled reports whether a peer has long held a stranger's block that this node lacks.
@@ -108,9 +123,11 @@ func (tb *Table) settled(s *stranger, h wire.Head) bool {
 }
 
 // UnlistedKeys returns the active producers that the lists lack, on the word of two peers or the only one that answers.
-func (tb *Table) UnlistedKeys() (keys []ident.Key) {
-	tb.ReviewUnlisted()
-	for _, s := range tb.unlisted {
+func (tb *Table) UnlistedKeys() []ident.Key { return tb.keysOf(&tb.unlisted) }
+
+func (tb *Table) keysOf(list *unlisted) (keys []ident.Key) {
+	tb.dropOutdated(list)
+	for _, s := range *list {
 		if s.key != (ident.Key{}) && local.Count(s.reports, func(r report) bool { return r.row.Chosen }) >= max(1, min(2, tb.Count((*Row).HasSay))) {
 			keys = append(keys, s.key)
 		}

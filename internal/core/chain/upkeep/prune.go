@@ -74,18 +74,11 @@ func (kp *Keeper) StartAwaitsPruning() bool {
 }
 
 // pruneDue reports whether it is time to prune. That also reads again what the disk has failed to read,
-// so after such a fault it comes sooner, at intervals that double. And it writes the store's clock, which
-// has to be on disk as soon as the deadline of a removed key has passed.
+// so after such a fault it comes sooner, at intervals that double.
 func (kp *Keeper) pruneDue() bool {
 	wait := pruneEvery
 	if at := kp.faultAt; at != nil {
 		wait = min(wait, max(firstReread, kp.pruned-*at))
-	}
-	if kp.node.Store.DeadlineUnwritten(kp.node.Now()) {
-		wait = 0
-		if kp.failed {
-			wait = firstReread
-		}
 	}
 	return kp.node.Now()-kp.pruned >= wait
 }

@@ -82,6 +82,9 @@ func (kp *Keeper) Run() {
 	if change == nil {
 		change = kp.wants.UnsavedPushes()
 	}
+	if change == nil && kp.node.Store.DeparturesUnwritten(now) {
+		change = func() error { return kp.node.Store.SyncDepartures(now) }
+	}
 	// A full disk must not keep the node from the pruning that would cure it.
 	prunes, start := kp.pruneDue(), kp.prunedFor
 	if prunes {

@@ -32,7 +32,7 @@ func TestBothConfirmedVersionsOfARemovedKeySpread(t *testing.T) {
 
 func TestOneHolderBringsInARemovedKeysSiblingOnlyUntilTheDeadline(t *testing.T) {
 	t.Parallel()
-	for delay, taken := range map[time.Duration]bool{0: true, window: false} {
+	for delay, taken := range map[time.Duration]bool{0: true, window + grace - 30*time.Second: true, sealedAfter: false} {
 		w := newWorld(t, 7, 1)
 		w.spread(w.nodes[0].publish(100))
 		w.setNetwork(w.nodes[2:], removing)
@@ -48,7 +48,7 @@ func TestOneHolderBringsInARemovedKeysSiblingOnlyUntilTheDeadline(t *testing.T) 
 	}
 }
 
-func TestTheNodeThatSignsForARemovedKeyIsNoWitness(t *testing.T) {
+func TestARemovedKeysOwnNodeSpreadsNoNewBlock(t *testing.T) {
 	t.Parallel()
 	w := idleWorld(t, 5, 1)
 	w.network.Confirmations = 1
@@ -110,7 +110,7 @@ func TestAccomplicesDoNotBringInARetiredKeysRivalAfterTheDeadline(t *testing.T) 
 	w.setNetwork(honest, func(to *network.Network) {
 		to.Producers, to.Retired = nil, []network.Retired{{Key: last.Producer, Seq: last.Seq, Hash: last.Hash}}
 	})
-	w.run(window + time.Second)
+	w.run(sealedAfter)
 	body := w.body(100)
 	rival := w.sign(0, 1, ident.Hash{}, body)
 	for _, n := range accomplices {
@@ -135,4 +135,15 @@ func TestAJoinerGetsTheConfirmedBlockOfAKeyThatIsRetiredAtItsRival(t *testing.T)
 	})
 	w.nodes[6].restart(memfs.New())
 	w.spread(failed.Header, w.nodes[5].Store.Find(primary.key, confirmed.Seq, crypto.Sum(confirmed.Body)))
+}
+
+func TestARemovedKeysOwnNodeSpreadsNoReplacement(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 1)
+	w.history(1, 2, 100)
+	w.setNetwork(w.nodes[1:], removing)
+	p := w.nodes[0].submit(chain.Request{Body: w.body(100), Seq: 2, Replace: true})
+	if w.run(30 * time.Second); p.Header == nil || p.Confirmed || w.nodes[4].holds(p.Header) {
+		t.Errorf("the replacement stands at %+v", p)
+	}
 }

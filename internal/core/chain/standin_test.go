@@ -86,7 +86,6 @@ func oneReplicaShort(t *testing.T, alter func(wire.Message) wire.Message) (*worl
 
 func TestAReplicaBeyondASentryThatGetsANewKeyCountsOnce(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the block is confirmed: true")
 	for after := time.Second; after < 5*time.Second; after += 300 * time.Millisecond {
 		w, p := oneReplicaShort(t, nil)
 		w.run(after)
@@ -101,7 +100,6 @@ func TestAReplicaBeyondASentryThatGetsANewKeyCountsOnce(t *testing.T) {
 
 func TestAReceiptThatASentryHoldsUpDoesNotCountAMachineTwice(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "confirmed with two copies")
 	var late wire.Message
 	w, p := oneReplicaShort(t, func(m wire.Message) wire.Message {
 		if m.Type() == wire.TypeReceipt {
@@ -140,4 +138,32 @@ func TestRelayedReceiptsAddUpAcrossRequests(t *testing.T) {
 	w.run(4 * time.Second)
 	w.nodes[3].restart(nil)
 	w.wantCopiesWhenConfirmed(p, p.Header)
+}
+
+// The machine answers through one sentry under its old key, and through the other under its new one.
+func TestAMachineThatTwoSentriesKnowByDifferentKeysCountsOnce(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 5, 1)
+	validator, wiped, spare := w.nodes[0], w.nodes[3], w.nodes[4]
+	validator.sentry, validator.secondSentry, validator.nat = w.nodes[1], w.nodes[2], true
+	w.walled, w.network.Confirmations = func(a, b int) bool { return min(a, b) == 0 && max(a, b) > 2 }, 4
+	w.isolate()
+	for _, n := range append(w.nodes[1:5:5], validator) {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	spare.kill()
+	apartFrom := func(sentry int) {
+		w.parted = func(a, b int) bool { return w.walled(a, b) || min(a, b) == sentry && max(a, b) == wiped.index }
+	}
+	apartFrom(2)
+	p := validator.answer(w.body(100), 0)
+	w.run(4 * time.Second)
+	apartFrom(1)
+	wiped.restartWithNewKey()
+	if w.run(20 * time.Second); p.Confirmed || !wiped.holds(p.Header) {
+		t.Fatalf("with three copies of four the block is confirmed: %v", p.Confirmed)
+	}
+	spare.restart(nil)
+	w.confirm(p)
 }

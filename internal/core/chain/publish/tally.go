@@ -18,9 +18,13 @@ import (
 type tally struct {
 	direct  []holder
 	relayed map[ident.Key][]ident.Key // the replicas that each relay has named
+	places  map[route]wire.Place      // where a relay sees a replica, if it has said
 	// base is the number from which all of them hold the block's predecessors.
 	base uint64
 }
+
+// route is one way by which a receipt has come.
+type route struct{ relay, replica ident.Key }
 
 // holder is a peer that has sent its own receipt.
 type holder struct {
@@ -40,10 +44,13 @@ func (t *tally) add(from *peer.Peer, m *wire.Receipt) {
 		return
 	}
 	if t.relayed == nil {
-		t.relayed = map[ident.Key][]ident.Key{}
+		t.relayed, t.places = map[ident.Key][]ident.Key{}, map[route]wire.Place{}
 	}
 	if named := t.relayed[from.Key]; len(named) < network.MaxConfirmations && !slices.Contains(named, m.Replica) {
 		t.relayed[from.Key] = append(named, m.Replica)
+	}
+	if m.Place != 0 && slices.Contains(t.relayed[from.Key], m.Replica) {
+		t.places[route{from.Key, m.Replica}] = m.Place
 	}
 }
 
@@ -52,6 +59,7 @@ func (t *tally) forget(replica ident.Key) {
 	t.direct = slices.DeleteFunc(t.direct, func(r holder) bool { return r.key == replica })
 	for relay, named := range t.relayed {
 		t.relayed[relay] = slices.DeleteFunc(named, func(key ident.Key) bool { return key == replica })
+		delete(t.places, route{relay, replica})
 	}
 }
 
@@ -68,21 +76,35 @@ func (t *tally) holds(key ident.Key) bool {
 // claimed returns how many replicas there are if every relay is honest.
 func (t *tally) claimed() int { return t.believing(func(ident.Key) bool { return true }) }
 
-// believing returns how many replicas have sent their own receipt, or are named by certain relays.
+// machine is a place, or the key of a replica whose place is unknown.
+type machine struct {
+	place wire.Place
+	key   ident.Key
+}
+
+// believing returns how many replicas have sent their own receipt, or are named by certain relays. No key and no place
+// counts twice. A relay that lies about a place cannot lower the count, since any other word on that key stands too.
 func (t *tally) believing(believed func(relay ident.Key) bool) int {
-	replicas := map[ident.Key]bool{}
+	if t.relayed == nil {
+		return len(t.direct)
+	}
+	machines := map[ident.Key][]machine{}
 	for _, r := range t.direct {
-		replicas[r.key] = true
+		machines[r.key] = []machine{{place: wire.PlaceOf(r.addr)}}
 	}
 	for relay, named := range t.relayed {
 		if !believed(relay) {
 			continue
 		}
 		for _, key := range named {
-			replicas[key] = true
+			at := machine{place: t.places[route{relay, key}]}
+			if at.place == 0 {
+				at.key = key
+			}
+			machines[key] = append(machines[key], at)
 		}
 	}
-	return len(replicas)
+	return mostPairs(machines)
 }
 
 // counted returns how many replicas count. Relayed receipts do if they have come through a trusted peer, or through two.
@@ -103,25 +125,35 @@ func (t *tally) counted(trusted func(relay ident.Key) bool) int {
 // withStandIns returns how many replicas there are if each peer stands for one: itself, or else one that it has named.
 // No key counts twice, whether as a peer or as a stand-in.
 func (t *tally) withStandIns() int {
-	standsFor, tried := map[ident.Key]ident.Key{}, map[ident.Key]bool{}
-	var match func(relay ident.Key) bool // finds a stand-in, and may give the relay that had it another
-	match = func(relay ident.Key) bool {
-		for _, key := range t.relayed[relay] {
-			if tried[key] || t.holds(key) || t.relayed[key] != nil {
+	standIns := map[ident.Key][]ident.Key{}
+	for relay, named := range t.relayed {
+		if !t.holds(relay) {
+			standIns[relay] = slices.DeleteFunc(slices.Clone(named), func(key ident.Key) bool { return t.holds(key) || t.relayed[key] != nil })
+		}
+	}
+	return len(t.direct) + mostPairs(standIns)
+}
+
+// mostPairs returns how many keys can each have one of their options, with none taken twice: the size of a maximum matching.
+func mostPairs[T comparable](options map[ident.Key][]T) int {
+	takenBy, tried := map[T]ident.Key{}, map[T]bool{}
+	var match func(key ident.Key) bool // finds an option, and may give the key that had it another
+	match = func(key ident.Key) bool {
+		for _, option := range options[key] {
+			if tried[option] {
 				continue
 			}
-			tried[key] = true
-			if other, taken := standsFor[key]; !taken || match(other) {
-				standsFor[key] = relay
+			tried[option] = true
+			if other, taken := takenBy[option]; !taken || match(other) {
+				takenBy[option] = key
 				return true
 			}
 		}
 		return false
 	}
-	for relay := range t.relayed {
-		if clear(tried); !t.holds(relay) {
-			match(relay)
-		}
+	for key := range options {
+		clear(tried)
+		match(key)
 	}
-	return len(t.direct) + len(standsFor)
+	return len(takenBy)
 }

@@ -254,6 +254,10 @@ func (rc *Receipts) PassReceipt(from *peer.Peer, m *wire.Receipt) {
 	if m.Replica != from.Key {
 		return
 	}
+	m = new(*m) // a message never changes once sent
+	if m.Place = wire.PlaceOf(from.Addr); rc.node.IsPrivate(from) {
+		m.Place = 0 // its address is a secret, and it cannot change its key unnoticed
+	}
 	rc.relayed = slices.DeleteFunc(rc.relayed, func(l *logs.Log) bool {
 		return !slices.ContainsFunc(rc.requests.Of(l).all, func(a request) bool { return a.confirm.Relay && rc.node.Now()-a.at <= requestFor })
 	})

@@ -6,9 +6,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/chain/replica"
-	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/block"
-	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // A request for receipts leaves out the versions that the node lacks, since they may be lost everywhere. The peers are
@@ -40,15 +38,14 @@ func (ks *Keys) missesSkipped(p *publisher, seq uint64) bool {
 		seq >= p.prunedBases.reachedBy(1, ks.heads.Respondents())
 }
 
-// noteLacking takes a receipt whose sender has found no copy of a skipped predecessor. As many as would have confirmed the block make that one lost.
-func (ks *Keys) noteLacking(p *publisher, b *pending, from *peer.Peer, m *wire.Receipt) {
-	b.lacking.add(from, m)
+// reviewLacking follows a receipt whose sender has found no copy of a skipped predecessor. As many as would have confirmed the block make that one lost.
+func (ks *Keys) reviewLacking(p *publisher, b *pending, lost uint64) {
 	answers := ks.counted(&b.lacking)
 	if b.overdue(ks.node.Now()) {
 		answers += ks.replicas(b) // no more are to be expected
 	}
 	if answers >= ks.node.Network.Confirmations {
-		p.unfound = unfound{seq: m.Lost}
+		p.unfound = unfound{seq: lost}
 	}
 }
 
@@ -109,7 +106,7 @@ func (ks *Keys) foundMissing(b *pending) bool {
 func (ks *Keys) askAfresh(p *publisher, b *pending) {
 	salt := b.confirm.Salt
 	ks.node.Bulk.Read(b.header, b.confirm.Block, func(body []byte) {
-		if !slices.Contains(p.pending, b) || b.confirm.Salt != salt || ks.replicas(b) < ks.node.Network.Confirmations {
+		if !slices.Contains(p.pending, b) || b.confirm.Salt != salt || !ks.hasReceipts(b) {
 			return
 		}
 		switch {

@@ -3,7 +3,7 @@
 // Invariants:
 //   - A key's next number follows the highest header that the node has signed, saved or been shown.
 //   - A header leaves the node only once its block is on disk, so a failed draft uses no number.
-//   - A block is reported as confirmed only on the receipts of enough other nodes.
+//   - A block is reported as confirmed only on the receipts of enough other nodes, some of them trusted ones if any are listed.
 //   - Only answers, or the operator's word, make a block lost.
 package publish
 

@@ -17,6 +17,8 @@ type Status struct {
 	Withheld        []Withheld
 	// Uncorroborated says that one of them would be confirmed on the word of a single relay, which does not count.
 	Uncorroborated bool
+	// TrustedNeeded is how many trusted nodes must sign for a block, if one has been waiting for them, and otherwise zero.
+	TrustedNeeded int
 	// Stranded has each key's lowest block that may not spread, since its number has left the peers' retention.
 	Stranded []*block.Header
 	// Objected has a block of each key that an application does not take, confirmed or not.
@@ -40,7 +42,14 @@ func (ks *Keys) describeKey(p *publisher, s *Status) {
 	}
 	explained := p.place.hole.seq != 0 || objected != nil && objected.Seq > ks.confirmedThrough(p)
 	for _, b := range p.pending {
-		if b.overdue(ks.node.Now()) && b.header.Seq > ks.confirmedThrough(p) {
+		if b.header.Seq <= ks.confirmedThrough(p) {
+			continue
+		}
+		lacksTrusted := ks.lacksTrusted(b)
+		if lacksTrusted && !explained && ks.node.Now()-b.since >= lastChase {
+			s.TrustedNeeded = ks.trustedNeeded()
+		}
+		if b.overdue(ks.node.Now()) && (!lacksTrusted || ks.replicas(b) < ks.node.Network.Confirmations) {
 			s.ShortOfReceipts = s.ShortOfReceipts || !explained
 			s.Uncorroborated = s.Uncorroborated || b.receipts.claimed() >= ks.node.Network.Confirmations
 		}

@@ -19,6 +19,7 @@ type tally struct {
 	direct  []holder
 	relayed map[ident.Key][]ident.Key // the replicas that each relay has named
 	places  map[route]wire.Place      // where a relay sees a replica, if it has said
+	signed  []ident.Key               // the trusted nodes whose own signatures have been checked
 	// base is the number from which all of them hold the block's predecessors.
 	base uint64
 }
@@ -54,9 +55,20 @@ func (t *tally) add(from *peer.Peer, m *wire.Receipt) {
 	}
 }
 
+// addSigned takes a receipt that its replica has signed, from that node or from a sentry.
+func (t *tally) addSigned(via *peer.Peer, m *wire.Receipt) {
+	if t.base = max(t.base, m.Base); via.Key == m.Replica {
+		t.add(via, m)
+	}
+	if !slices.Contains(t.signed, m.Replica) {
+		t.signed = append(t.signed, m.Replica)
+	}
+}
+
 // forget drops a replica's receipt, by whichever ways it has come.
 func (t *tally) forget(replica ident.Key) {
 	t.direct = slices.DeleteFunc(t.direct, func(r holder) bool { return r.key == replica })
+	t.signed = slices.DeleteFunc(t.signed, func(key ident.Key) bool { return key == replica })
 	for relay, named := range t.relayed {
 		t.relayed[relay] = slices.DeleteFunc(named, func(key ident.Key) bool { return key == replica })
 		delete(t.places, route{relay, replica})
@@ -82,10 +94,10 @@ type machine struct {
 	key   ident.Key
 }
 
-// believing returns how many replicas have sent their own receipt, or are named by certain relays. No key and no place
+// believing returns how many replicas have sent or signed their own receipt, or are named by certain relays. No key and no place
 // counts twice. A relay that lies about a place cannot lower the count, since any other word on that key stands too.
 func (t *tally) believing(believed func(relay ident.Key) bool) int {
-	if t.relayed == nil {
+	if t.relayed == nil && t.signed == nil {
 		return len(t.direct)
 	}
 	machines := map[ident.Key][]machine{}
@@ -102,6 +114,11 @@ func (t *tally) believing(believed func(relay ident.Key) bool) int {
 				at.key = key
 			}
 			machines[key] = append(machines[key], at)
+		}
+	}
+	for _, key := range t.signed {
+		if !t.holds(key) {
+			machines[key] = append(machines[key], machine{key: key})
 		}
 	}
 	return mostPairs(machines)

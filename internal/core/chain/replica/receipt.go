@@ -23,6 +23,7 @@ const (
 type request struct {
 	from     *peer.Peer
 	confirm  *wire.Confirm
+	signed   *signedRequest // or nil
 	at       env.Time
 	trusted  bool // it is from the producer's own node or a private peer
 	answered bool // it is kept on only to pass back the receipts and objections of others
@@ -32,7 +33,9 @@ type request struct {
 }
 
 // OnConfirm takes a request for a receipt.
-func (rc *Receipts) OnConfirm(from *peer.Peer, m *wire.Confirm) {
+func (rc *Receipts) OnConfirm(from *peer.Peer, m *wire.Confirm) { rc.take(from, m, nil) }
+
+func (rc *Receipts) take(from *peer.Peer, m *wire.Confirm, signed *signedRequest) {
 	rc.wants.NoteHolder(from, m.Block, false)
 	l := rc.logs.Named(m.Producer)
 	if l == nil {
@@ -52,7 +55,7 @@ func (rc *Receipts) OnConfirm(from *peer.Peer, m *wire.Confirm) {
 			rc.wants.NoteHolder(from, v.Block, false)
 		}
 	}
-	a := request{from: from, confirm: m, at: rc.node.Now(), trusted: from.Key == l.Key || rc.node.IsPrivate(from)}
+	a := request{from: from, confirm: m, signed: signed, at: rc.node.Now(), trusted: from.Key == l.Key || rc.node.IsPrivate(from)}
 	if m.Relay {
 		rc.relay(&a, l, rc.node.Contacts())
 		rc.relayInwards(&a, l)
@@ -99,7 +102,10 @@ func (rc *Receipts) NeedsPrivatePeers(since env.Time) bool {
 // keepRequest adds a request, in place of the one that it repeats. If there is no room, the peer that has the most loses its oldest.
 func (rc *Receipts) keepRequest(l *logs.Log, a request) {
 	open := rc.requests.Of(l)
-	if i := slices.IndexFunc(open.all, func(old request) bool { return old.from == a.from && old.confirm.Block == a.confirm.Block }); i >= 0 {
+	repeated := func(old request) bool {
+		return old.from == a.from && old.confirm.Block == a.confirm.Block && (old.signed == nil) == (a.signed == nil)
+	}
+	if i := slices.IndexFunc(open.all, repeated); i >= 0 {
 		a.awaited = append(a.awaited, open.all[i].awaited...)
 		a.awaited = a.awaited[:min(len(a.awaited), MaxRequests)]
 		open.all = slices.Delete(open.all, i, i+1)
@@ -161,7 +167,7 @@ func (rc *Receipts) vouch(a request) bool {
 	}
 	base := max(l.Base, rc.logs.Linked(l, h))
 	rc.node.Bulk.Read(h, a.confirm.Block, func(body []byte) {
-		rc.node.Answer(a.from, &wire.Receipt{Block: a.confirm.Block, Replica: rc.node.Self, Sample: SampleOf(body, a.confirm.Salt), Base: base, Lost: lost})
+		rc.give(a, h, &wire.Receipt{Block: a.confirm.Block, Replica: rc.node.Self, Sample: SampleOf(body, a.confirm.Salt), Base: base, Lost: lost})
 	})
 	return true
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // Receipts answers producers' requests for receipts, and relays them.
@@ -29,7 +30,11 @@ type Receipts struct {
 }
 
 // NewReceipts returns a Receipts that has been asked for none.
-func NewReceipts(node *local.Node) *Receipts { return &Receipts{node: node} }
+func NewReceipts(node *local.Node) *Receipts {
+	rc := &Receipts{node: node}
+	node.Trust.Serve(wire.WordReceipt, rc.onSignedRequest)
+	return rc
+}
 
 // Connect names the other parts. Call it once, before anything else.
 func (rc *Receipts) Connect(logs *logs.Set, wants *intake.Wants, bases logs.Bases, memory *quorum.Memory) {

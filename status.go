@@ -24,6 +24,7 @@ type Status struct {
 	Ends    []Retired     `json:"ends"`
 	CatchUp CatchUpStatus `json:"catch_up"`
 	Peers   PeerStatus    `json:"peers"`
+	Trusted TrustedStatus `json:"trusted"`
 	Traffic TrafficStatus `json:"traffic"`
 	Disk    DiskStatus    `json:"disk"`
 	Votes   VoteStatus    `json:"votes"`

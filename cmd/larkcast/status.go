@@ -100,6 +100,9 @@ func printStatus(to io.Writer, s *larkcast.Status) error {
 	if p.Address != "" {
 		line("address", "%s", p.Address)
 	}
+	for _, node := range s.Trusted.Nodes {
+		line("trusted", "%s %s", node.Key, node.State)
+	}
 	line("link", "%.1f Mbit/s up, %.1f down", t.UpMbit, t.DownMbit)
 	line("sent", "%s", tally(t.SentBytes, humanize.Bytes))
 	line("bound", "%s of live uploads were allowed so far", humanize.Bytes(t.LiveBoundBytes))

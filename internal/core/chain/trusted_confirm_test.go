@@ -227,3 +227,32 @@ func TestMostContactsCannotConfirmABlockThatTheyWithholdFromTrustedNodes(t *test
 		t.Error("the block is confirmed without an honest copy")
 	}
 }
+
+// The contacts, and one of the two nodes with which it keeps a session, tell the node nothing.
+func TestContactsAndOneTrustedNodeCannotCutANodeOff(t *testing.T) {
+	t.Parallel()
+	for name, trusts := range map[string]func(w *world, victim *node){
+		"nobody":             func(*world, *node) {},
+		"the file's":         func(w *world, _ *node) { w.trust(w.nodes[5:]...) },
+		"the operator's own": func(w *world, victim *node) { victim.own = w.nodes[5:7] },
+	} {
+		w := idleWorld(t, 10, 1)
+		producer, victim := w.nodes[0], w.nodes[4]
+		trusts(w, victim)
+		for _, n := range w.nodes {
+			n.start()
+		}
+		w.ready(w.nodes...)
+		victim.strangers = 5
+		for _, honest := range w.nodes[6:] {
+			honest.strangers = 6 // so they tell it nothing unasked
+		}
+		w.run(time.Minute)
+		w.parted = func(a, b int) bool { return (a == victim.index) != (b == victim.index) && max(a, b) < 5 }
+		w.nodes[5].alter = sayNothing
+		h := producer.publish(100_000)
+		if w.run(local.LateAfter); victim.holds(h) != (name != "nobody") {
+			t.Errorf("a node that trusts %s has the block: %v", name, victim.holds(h))
+		}
+	}
+}

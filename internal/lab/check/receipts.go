@@ -35,23 +35,37 @@ func (c *checker) checkReceipts() map[*node][]receipt {
 	return given
 }
 
-// checkConfirmation holds that as many other nodes as the network file asks for had really saved the block, and said so.
+// checkConfirmation holds that as many other nodes as the network file asks for had really saved the block, and said so,
+// with as many trusted ones among them.
 func (c *checker) checkConfirmation(v *version, given map[*node][]receipt) {
 	by := v.confirmed + c.record.Tolerance
-	replicas := 0
+	replicas, trusted, trustedNeeded := 0, 0, c.trustedNeeded(v.signer)
 	for _, n := range c.nodes {
-		if replicas >= c.confirmations {
+		if replicas >= c.confirmations && trusted >= trustedNeeded {
 			break
 		}
 		covers := func(r receipt) bool { // a receipt for a later block may cover this one
 			return r.v.producer == v.producer && (r.v == v || r.v.Seq > v.Seq) && v.savedAt(n) <= r.at && r.at <= by
 		}
-		replicas += one(n != v.signer && c.savedChain(n, v, by) && (given == nil || slices.ContainsFunc(given[n], covers)))
+		vouched := n != v.signer && c.savedChain(n, v, by) && (given == nil || slices.ContainsFunc(given[n], covers))
+		replicas, trusted = replicas+one(vouched), trusted+one(vouched && n.spec.Trusted)
+	}
+	if trusted < trustedNeeded {
+		c.violate(EarlyConfirmation, "%v was confirmed at %s, when %d other trusted nodes had vouched for it and its predecessors; %d are needed",
+			v, stamp(v.confirmed), trusted, trustedNeeded)
 	}
 	if replicas < c.confirmations {
 		c.violate(EarlyConfirmation, "%v was confirmed at %s, when %d other nodes had vouched for it and its predecessors; %d are needed",
 			v, stamp(v.confirmed), replicas, c.confirmations)
 	}
+}
+
+// trustedNeeded returns how many trusted nodes must confirm a node's blocks.
+func (c *checker) trustedNeeded(producer *node) int {
+	if !c.listsTrusted {
+		return 0
+	}
+	return c.plan.TrustedConfirmations(producer.Index)
 }
 
 // checkSiblingsNamed holds that a confirmation names each other version on its node's disk, and none that its key had not signed.

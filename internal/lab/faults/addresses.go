@@ -45,7 +45,10 @@ func (d drawing) movedAddresses() {
 
 // unresolvedNames restarts some nodes while some bootstrap names do not resolve. Half of the time the nodes with those names are down.
 func (d drawing) unresolvedNames() {
-	names := d.Plan.Bootstrap()
+	names := d.Plan.Select(func(n *plan.Node) bool { return n.Bootstrap && !n.Trusted }) // those are listed by their IP addresses
+	if len(names) == 0 {
+		return
+	}
 	d.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	names = names[:1+d.IntN(len(names))]
 	at, lasts := d.moment(), d.between(3*time.Second, longestFault)

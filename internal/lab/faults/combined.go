@@ -15,7 +15,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/judge"
 )
 
-// DrawCombined returns a trial in which features meet: sentries, spans, streamed and large blocks, and judges, on links
+// DrawCombined returns a trial in which features meet: trusted nodes, sentries, spans, streamed and large blocks, and judges, on links
 // that are worse than the promises allow. The checker knows nothing of judges, so only the nodes' own failures count.
 func DrawCombined(seed uint64) (*Trial, error) {
 	d := drawing{&Trial{Options: sim.Options{Workers: 1}}, rand.New(plan.Source(seed, "combined"))}
@@ -29,6 +29,9 @@ func DrawCombined(seed uint64) (*Trial, error) {
 	}
 	for range d.IntN(6) {
 		d.Plan.Faults = append(d.Plan.Faults, d.fault(), d.badLink())
+	}
+	if seed%2 == 1 {
+		d.AddTrustedNodes()
 	}
 	for _, add := range []func(){d.AddStreaming, d.AddMempool, d.sentries, d.judges} {
 		if d.IntN(4) > 0 {

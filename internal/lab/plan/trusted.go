@@ -18,6 +18,12 @@ func (p *Plan) Trust(nodes ...int) {
 // Trusted returns the indexes of the trusted nodes.
 func (p *Plan) Trusted() []int { return p.Select(func(n *Node) bool { return n.Trusted }) }
 
+// TrustedConfirmations returns how many trusted nodes must be among the replicas of a block that a node publishes.
+func (p *Plan) TrustedConfirmations(node int) int {
+	others := slices.DeleteFunc(p.Trusted(), func(i int) bool { return i == node })
+	return min(2, len(others), p.Confirmations())
+}
+
 // TrustedList returns the network file's list, given where each node is reached.
 func (p *Plan) TrustedList(address func(node int) netip.AddrPort) (list []network.Trusted) {
 	for _, i := range p.Trusted() {

@@ -43,6 +43,10 @@ func (s watchedSuite) Sign(key ed25519.PrivateKey, message []byte) block.Signatu
 // noteReceipt records a message that is leaving, if it is a receipt of the node's own.
 func (h *host) noteReceipt(_ *peer.Peer, m wire.Message) wire.Message {
 	receipt, ok := m.(*wire.Receipt)
+	if word, signed := m.(*wire.Word); signed { // another kind's payload would not name the node's key there
+		receipt = new(wire.Receipt)
+		ok = wire.Unmarshal(word.Payload, receipt) == nil
+	}
 	if ok && receipt.Replica == h.world.plan.Nodes[h.index].Key {
 		h.process.reportEarly(receipt.Block)
 		h.recorder.GaveReceipt(h.clock(), receipt.Block)

@@ -51,6 +51,7 @@ func (w writer) node(s *larkcast.Status) {
 	w.blocks(s)
 	w.link(s)
 	w.peers(&s.Peers)
+	w.trusted(&s.Trusted)
 	w.counter("votes_cast_total", "Votes that this node signed.", s.Votes.Cast)
 	w.counter("votes_delivered_total", "Votes delivered here.", s.Votes.Delivered)
 	w.gauge("votes_unread", "Delivered votes that wait for the slowest stream.", float64(s.Votes.Unread))
@@ -117,6 +118,18 @@ func (w writer) link(s *larkcast.Status) {
 	const help = "What the node believes that its link carries."
 	w.gauge("link_bytes_per_second", help, t.UpMbit*wire.Mbit, "direction", "up")
 	w.gauge("link_bytes_per_second", help, t.DownMbit*wire.Mbit, "direction", "down")
+}
+
+func (w writer) trusted(t *larkcast.TrustedStatus) {
+	kept := 0.0
+	for _, node := range t.Nodes {
+		if node.State == "kept" {
+			kept++
+		}
+	}
+	w.gauge("trusted_nodes", "Trusted nodes that this one may call.", float64(len(t.Nodes)))
+	w.gauge("trusted_sessions", "Those of them that answer on a session which is always kept.", kept)
+	w.gauge("trusted_callers", "Nodes that keep a session with this one, if the network file lists it as trusted.", float64(t.Callers))
 }
 
 func (w writer) peers(p *larkcast.PeerStatus) {

@@ -121,17 +121,22 @@ func TestHomesThatRestartTogetherDoNotWaitForEachOther(t *testing.T) {
 
 func TestTwoNodesThatArePartedFromALargeNetworkFindEachOther(t *testing.T) {
 	knownbug.Expect(t, "it is still alone")
-	n := settledNet(t, 300)
-	node := n.nodes[100]
+	n, node, stranger := twoStrangers(t)
+	n.partition([]*testNode{node, stranger}, false)
+	if n.run(time.Minute); node.peerFor(stranger) == nil {
+		t.Error("it is still alone")
+	}
+}
+
+// twoStrangers returns two nodes of a large network that know nothing of each other. The second is reachable.
+func twoStrangers(t *testing.T) (n *testNet, node, stranger *testNode) {
+	n = settledNet(t, 300)
+	node = n.nodes[100]
 	knows := func(a, b *testNode) bool {
 		return slices.Contains(a.dialer.acquaintances.addrs, b.addr) || a.roster.byAddr[b.addr] != nil
 	}
 	i := slices.IndexFunc(n.nodes[3:], func(other *testNode) bool {
 		return other != node && !other.nat && !knows(node, other) && !knows(other, node)
 	})
-	stranger := n.nodes[3:][i]
-	n.partition([]*testNode{node, stranger}, false)
-	if n.run(time.Minute); node.peerFor(stranger) == nil {
-		t.Error("it is still alone")
-	}
+	return n, node, n.nodes[3:][i]
 }

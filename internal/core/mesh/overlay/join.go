@@ -109,7 +109,7 @@ func (o *Overlay) Stranded() bool {
 			return c == nil || !c.chosen || c.Suspect()
 		})
 	}
-	return o.alone() || slices.ContainsFunc(o.TrustedStates(), func(t TrustedState) bool { return t.Failed })
+	return o.alone() || slices.ContainsFunc(o.trusted, func(t *trustedNode) bool { return o.stateOf(t).Failed() })
 }
 
 func (o *Overlay) enterThrough(c *contact) {

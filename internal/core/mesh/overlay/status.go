@@ -35,6 +35,9 @@ type Status struct {
 	Outdated []netip.AddrPort
 	// Refusing is the sentries that answer, but do not list this node's key.
 	Refusing []netip.AddrPort
+	// Trusted has the trusted nodes that this one may dial, in its order of preference. Callers counts the places that it has given as one.
+	Trusted []TrustedStatus
+	Callers int
 }
 
 // Status returns a snapshot.
@@ -52,6 +55,10 @@ func (o *Overlay) Status() Status {
 	}
 	if !o.Reachable() || e.advertised != e.told() {
 		s.Unreached = e.told()
+	}
+	s.Callers = o.callers.count
+	for _, t := range o.trusted {
+		s.Trusted = append(s.Trusted, TrustedStatus{t.Trusted, o.stateOf(t)})
 	}
 	for _, p := range o.table.items {
 		if p.Suspect() {

@@ -115,7 +115,9 @@ func (o *Overlay) keepTrusted() {
 	}
 	for _, t := range o.trusted {
 		c, due := o.answering(t), t.Own || places > 0
-		t.kept = due && c != nil
+		if t.kept = due && c != nil; c != nil {
+			t.pause, t.impostor = 0, false // it may have called, or been dialed as a bootstrap node
+		}
 		switch called := now < t.calledUntil; {
 		case c != nil && (due || called):
 			o.holdTrusted(c)
@@ -192,22 +194,36 @@ func (o *Overlay) CallTrusted(key ident.Key) *peer.Peer {
 }
 
 // TrustedState is how things stand with one trusted node.
-type TrustedState struct {
+type TrustedState string
+
+// The states.
+const (
+	TrustedKept        TrustedState = "kept"        // it answers, and its session is always kept
+	TrustedOpen        TrustedState = "open"        // it answers
+	TrustedIdle        TrustedState = "idle"        // it has no session, and no dial has failed since its last
+	TrustedUnreachable TrustedState = "unreachable" // the last dial has failed, or its name does not resolve
+	TrustedWrongKey    TrustedState = "wrong_key"   // another key has answered the last dial
+)
+
+// Failed reports whether the node could not be had.
+func (s TrustedState) Failed() bool { return s == TrustedUnreachable || s == TrustedWrongKey }
+
+// TrustedStatus describes one trusted node for operators.
+type TrustedStatus struct {
 	Trusted
-	// Open says that it has a session and answers, and Kept that the session is one of those that are always kept.
-	Open, Kept bool
-	// Failed says that it has none since a dial in vain, and Impostor that another key has answered that dial.
-	Failed, Impostor bool
+	State TrustedState
 }
 
-// TrustedStates describes the trusted nodes that this one may dial, in its order of preference.
-func (o *Overlay) TrustedStates() (all []TrustedState) {
-	for _, t := range o.trusted {
-		open := o.answering(t) != nil
-		all = append(all, TrustedState{
-			Trusted: t.Trusted, Open: open, Kept: open && t.kept,
-			Failed: !open && (t.pause > 0 || len(t.Addrs) == 0), Impostor: !open && t.impostor,
-		})
+func (o *Overlay) stateOf(t *trustedNode) TrustedState {
+	switch open := o.answering(t) != nil; {
+	case open && t.kept:
+		return TrustedKept
+	case open:
+		return TrustedOpen
+	case t.impostor:
+		return TrustedWrongKey
+	case t.pause > 0 || len(t.Addrs) == 0:
+		return TrustedUnreachable
 	}
-	return all
+	return TrustedIdle
 }

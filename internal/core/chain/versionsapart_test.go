@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -51,11 +52,11 @@ func TestEveryReplacementThatIsConfirmedOnAnySideOfACutIsHandedOver(t *testing.T
 	}
 }
 
-// replaceAtSites has one key sign all the replacements that it can at some sites that are cut off from each other.
-// Each is a node behind a sentry, and so takes its side for the network. It checks that all reach every stream.
-func replaceAtSites(t *testing.T, sites int) *world {
-	w := idleWorld(t, 2*sites, 1)
+// apartAtSites has one key publish a block, and then cuts off from each other some sites at which it signs. The first few sentries are listed as trusted.
+func apartAtSites(t *testing.T, sites, trusted int) (w *world, heal func()) {
+	w = idleWorld(t, 2*sites, 1)
 	w.network.Confirmations, w.seed = 1, w.nodes[sites]
+	w.trust(w.nodes[sites : sites+trusted]...)
 	a := w.nodes[0]
 	for i, n := range w.nodes[:sites] {
 		n.signers, n.sentry, n.nat = []signer.Signer{signer.Of(a.private)}, w.nodes[sites+i], true
@@ -69,6 +70,14 @@ func replaceAtSites(t *testing.T, sites int) *world {
 	w.spread(a.publish(100))
 	w.run(time.Second)
 	cut = true
+	return w, func() { cut = false }
+}
+
+// replaceAtSites has one key sign all the replacements that it can at some sites that are cut off from each other.
+// Each is a node behind a sentry, and so takes its side for the network. It checks that all reach every stream.
+func replaceAtSites(t *testing.T, sites int) *world {
+	w, heal := apartAtSites(t, sites, 0)
+	a := w.nodes[0]
 	var confirmed []ident.Hash
 	for range publish.MaxSigned - 1 {
 		calls := make([]chain.Progress, sites)
@@ -80,7 +89,7 @@ func replaceAtSites(t *testing.T, sites int) *world {
 			confirmed = append(confirmed, w.confirm(&calls[i]).Hash)
 		}
 	}
-	cut = false
+	heal()
 	w.until(time.Minute, "every node has every version", func() bool {
 		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return len(n.Store.Versions(a.key, 1)) <= len(confirmed) })
 	})
@@ -123,5 +132,35 @@ func TestTheStatusNamesANumberWhoseVersionsAreLeftOutUntilItExpires(t *testing.T
 	}
 	if w.run(2 * (window + grace + time.Minute)); len(n.Status().Capped) > 0 {
 		t.Error("the status still names it")
+	}
+}
+
+// Each site signs all the replacements that it is allowed. With 16 listed, every site can have its own confirmed.
+func TestEveryReplacementOfAKeyAtSixteenSitesIsHandedOverWhereTrustedNodesAreListed(t *testing.T) {
+	t.Parallel()
+	const sites = 16
+	for _, trusted := range []int{5, sites} {
+		w, heal := apartAtSites(t, sites, trusted)
+		var calls []*chain.Progress
+		for range publish.MaxSigned - 1 {
+			for _, n := range w.nodes[:sites] {
+				call, r := new(chain.Progress), chain.Request{Producer: w.nodes[0].key, Seq: 1, Body: w.body(100), Replace: true}
+				n.turn(func() { n.Publish(r, func(p chain.Progress) { *call = p }) })
+				calls = append(calls, call)
+			}
+			w.run(6 * time.Second)
+		}
+		heal()
+		var confirmed []ident.Hash
+		for _, call := range calls {
+			if !errors.Is(call.Err, chain.ErrNotReady) {
+				confirmed = append(confirmed, w.confirm(call).Hash)
+			}
+		}
+		if len(confirmed) <= sites {
+			t.Fatalf("only %d replacements were signed", len(confirmed))
+		}
+		w.run(10 * time.Second)
+		w.wantOnEveryStream(confirmed...)
 	}
 }

@@ -26,6 +26,7 @@ const (
 	WordReceipt WordKind = iota + 1 // whether the signer has saved a block
 	WordHeads                       // what it holds
 	WordKeys                        // what it knows of keys that have left
+	WordPresent                     // nothing but whether it is in reach
 )
 
 // WordSalt is drawn for each question, so that no earlier answer fits.

@@ -21,7 +21,7 @@ var errFewPeers = fmt.Errorf("%w: too few of its peers answer for it to sign yet
 // further versions that every release takes, so all sides together stay within those. A first replacement needs nobody.
 func (ks *Keys) mayAddVersion(l *logs.Log, d *draft, seq uint64) bool {
 	held := len(ks.node.Store.Versions(l.Key, seq))
-	return held <= 1 || float64(held) <= (logs.SpreadByAll-1)*ks.memory.HeardShare(d.called)
+	return held <= 1 || float64(held) <= (logs.SpreadByAll-1)*ks.shareHeard(d)
 }
 
 // repeats reports whether a draft stands for a known header that has its number, bytes and label. If that block has been

@@ -68,6 +68,29 @@ func (ks *Keys) askTrusted(p *publisher, b *pending, confirm wire.Confirm) {
 	})
 }
 
+// census counts the listed nodes that are in reach of a draft.
+type census struct {
+	inquiry *trust.Inquiry
+	heard   int
+}
+
+func (c *census) open() bool { return c != nil && c.inquiry.Open() }
+
+// shareHeard returns the part of the network that has been heard since a draft came. A node behind sentries, or one that has long been
+// cut off, takes its side for the whole. So if the block will need trusted nodes, their share counts too, and they are asked.
+func (ks *Keys) shareHeard(d *draft) float64 {
+	share := ks.memory.HeardShare(d.called)
+	if ks.trustedNeeded() == 0 {
+		return share
+	}
+	if d.census == nil {
+		c := &census{heard: local.One(ks.node.Trust.SelfListed())}
+		c.inquiry = ks.node.Trust.Ask(trust.Question{Kind: wire.WordPresent, For: inquiryFor, Answer: func(trust.Word) { c.heard++ }})
+		d.census = c
+	}
+	return min(share, float64(d.census.heard)/float64(len(ks.node.Trust.Listed())))
+}
+
 func (ks *Keys) onSignedReceipt(p *publisher, b *pending, salt uint64, w trust.Word) {
 	var m wire.Receipt
 	switch err := wire.Unmarshal(w.Payload, &m); {

@@ -68,6 +68,7 @@ func New(c Config) *Nodes {
 		own: network.KeysOf(c.Own), servers: map[wire.WordKind]func(Request){},
 	}
 	t.own = slices.DeleteFunc(t.own, func(key ident.Key) bool { return key == t.self })
+	t.Serve(wire.WordPresent, func(r Request) { r.Reply(nil) })
 	t.SetNetwork(c.Network)
 	return t
 }

@@ -1,0 +1,106 @@
+package faults_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/footprint"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/lab/sim"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// From the start of measuring, all nodes but four of the five listed ones answer only the victim's pings and lookups, and get nothing
+// else from it. The four push it nothing, as if they were far from it. It produces and votes too.
+func TestAnEclipsedNodeStaysInTouchThroughItsTrustedNodes(t *testing.T) {
+	t.Parallel()
+	s := reference(30, 20*time.Second)
+	s.Trusted, s.Blocks.Size, s.Blocks.Producers = 5, scenario.Sizes{Min: 100_000, Max: 100_000}, 2
+	s.Votes.Rate, s.Votes.Voters = 40, 1
+	p := must(plan.New(s))
+	trial, victim := &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}, p.Slots[0].Producer
+	var (
+		honest   = map[int]bool{}
+		eclipsed bool
+	)
+	trial.Options.Calls = []sim.Call{{Node: victim, Do: func(n *sim.Node) {
+		eclipsed = true
+		for _, i := range p.Trusted() {
+			honest[i] = p.Nodes[i].Key != n.Core().Overlay.KeptTrusted()[0].Key
+		}
+	}}}
+	trial.Alter(func(from int, to *peer.Peer, m wire.Message) wire.Message {
+		other := from
+		if from == victim {
+			other = slices.IndexFunc(p.Nodes, func(n plan.Node) bool { return n.Key == to.Key })
+		} else if to.Key != p.Nodes[victim].Key {
+			return m
+		}
+		family := m.Type().Family()
+		pushed := family == wire.FamilySpread || slices.Contains([]wire.Type{wire.TypeHave, wire.TypeVoteHandoff, wire.TypeVoteExpress}, m.Type())
+		if eclipsed && family != wire.FamilyOverlay && family != wire.FamilyLink && (!honest[other] || pushed) {
+			return nil
+		}
+		return m
+	})
+	o := run(t, trial)
+	if keeps(t, o, check.Promises); o.Votes.Lost > 0 || o.Publishes.Confirmed < len(slices.DeleteFunc(p.Slots, func(s plan.Slot) bool { return !s.Measured() })) {
+		t.Errorf("votes: %+v, publishes: %+v", o.Votes, o.Publishes)
+	}
+}
+
+// Every node keeps a session with both listed nodes. With -huge each has 4,000 callers, as each of five has among 10,000 nodes.
+// Ten hostile nodes ask each for its signature 2,000 times a second, and a crowd of a quarter more nodes joins within a second.
+func TestTrustedNodesServeTheirCallersThroughAFlood(t *testing.T) {
+	t.Parallel()
+	s, workers := reference(40, 12*time.Second), 1
+	if *huge {
+		s.Nodes, workers = 4000, 0
+	}
+	s.Trusted, s.Blocks.Size, s.Blocks.Producers = 2, scenario.Sizes{Min: 20_000, Max: 20_000}, 2
+	s.Votes.Rate, s.Votes.Voters = 5, 0.05
+	p := must(plan.New(s))
+	trial := &faults.Trial{Plan: p, Options: sim.Options{Workers: workers}}
+	var flood func(*sim.Node)
+	flood = func(n *sim.Node) {
+		for _, to := range n.Core().Overlay.KeptTrusted() {
+			for range 20 {
+				n.Core().Uplink.Send(to, wire.Live, &wire.AskWord{Signer: to.Key, Kind: wire.WordPresent})
+			}
+		}
+		n.After(10*time.Millisecond, flood)
+	}
+	for i := range 10 + s.Nodes/4 {
+		node := p.AddNode(p.Nodes[p.Trusted()[0]].Place, ident.Subtree{})
+		p.Nodes[node].Joiner = true
+		p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Join, At: time.Duration(i) * time.Second / time.Duration(10+s.Nodes/4), Nodes: []int{node}})
+		if i < 10 {
+			p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Mute, Nodes: []int{node}})
+			trial.Options.Calls = append(trial.Options.Calls, sim.Call{At: 2 * time.Second, Node: node, Do: flood})
+		}
+	}
+	before := make([][]*peer.Peer, s.Nodes)
+	for node := range s.Nodes {
+		trial.Options.Calls = append(trial.Options.Calls, sim.Call{Node: node, Do: func(n *sim.Node) { before[node] = n.Core().Overlay.KeptTrusted() }})
+	}
+	displaced := 0
+	trial.Options.Inspect = func(n *sim.Node) {
+		switch i, kept := n.Index(), n.Core().Overlay.KeptTrusted(); {
+		case p.Nodes[i].Trusted:
+			t.Logf("a trusted node has %d callers, %d MB, and has sent %v bytes by class", n.Core().Overlay.Status().Callers, footprint.Of(n.Core())>>20, n.Core().Uplink.Sent())
+		case len(kept) != 2 || i < s.Nodes && !slices.Equal(kept, before[i]):
+			displaced++
+		}
+	}
+	o := run(t, trial)
+	t.Logf("p95 %.2f s, and %d questions were over their budgets", o.Latency.P95, o.Counters["drop_chain_answer_budget"])
+	if keeps(t, o, 3); displaced > 0 || o.Publishes.Confirmed < o.Publishes.Offered || o.Counters["drop_chain_answer_budget"] == 0 {
+		t.Errorf("%d nodes have lost a session, and the publishes are %+v", displaced, o.Publishes)
+	}
+}

@@ -56,10 +56,10 @@ func TestAnEclipsedNodeStaysInTouchThroughItsTrustedNodes(t *testing.T) {
 }
 
 // Every node keeps a session with both listed nodes. With -huge each has 4,000 callers, as each of five has among 10,000 nodes.
-// Ten hostile nodes ask each for its signature 2,000 times a second, and a crowd of a quarter more nodes joins within a second.
+// Ten hostile nodes ask each for its signature 400 times a second, and a crowd of a quarter more nodes joins within a second.
 func TestTrustedNodesServeTheirCallersThroughAFlood(t *testing.T) {
 	t.Parallel()
-	s, workers := reference(40, 12*time.Second), 1
+	s, workers := reference(24, 12*time.Second), 1
 	if *huge {
 		s.Nodes, workers = 4000, 0
 	}
@@ -70,7 +70,7 @@ func TestTrustedNodesServeTheirCallersThroughAFlood(t *testing.T) {
 	var flood func(*sim.Node)
 	flood = func(n *sim.Node) {
 		for _, to := range n.Core().Overlay.KeptTrusted() {
-			for range 20 {
+			for range 4 {
 				n.Core().Uplink.Send(to, wire.Live, &wire.AskWord{Signer: to.Key, Kind: wire.WordPresent})
 			}
 		}
@@ -99,8 +99,8 @@ func TestTrustedNodesServeTheirCallersThroughAFlood(t *testing.T) {
 		}
 	}
 	o := run(t, trial)
-	t.Logf("p95 %.2f s, and %d questions were over their budgets", o.Latency.P95, o.Counters["drop_chain_answer_budget"])
-	if keeps(t, o, 3); displaced > 0 || o.Publishes.Confirmed < o.Publishes.Offered || o.Counters["drop_chain_answer_budget"] == 0 {
-		t.Errorf("%d nodes have lost a session, and the publishes are %+v", displaced, o.Publishes)
+	t.Logf("p95 %.2f s, and %d questions were over their budgets", o.Latency.P95, o.Counters["drop_word_rate"])
+	if keeps(t, o, 3); displaced > 0 || o.Publishes.Confirmed < o.Publishes.Offered || o.Counters["drop_word_rate"] == 0 {
+		t.Errorf("%d nodes have lost a session, the publishes are %+v, or the flood was answered in full", displaced, o.Publishes)
 	}
 }

@@ -6,8 +6,11 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// questionCost is what a question is charged before any answer, in bytes. It bounds the work on those that get none.
-const questionCost = 64
+// An answer costs a signature on the event loop, about 25 µs. Each peer has a rate of questions of its own, and those that exceed it share one more.
+const (
+	peerQuestions, peerBurst     = 20, 100
+	sharedQuestions, sharedBurst = 1000, 1000
+)
 
 // Request is a question to this node.
 type Request struct {
@@ -24,9 +27,12 @@ type Request struct {
 func (t *Nodes) Serve(kind wire.WordKind, serve func(Request)) { t.servers[kind] = serve }
 
 func (t *Nodes) answer(from *peer.Peer, m *wire.AskWord) {
-	if serve := t.servers[m.Kind]; serve == nil {
+	switch serve, now := t.servers[m.Kind], t.env.Now(); {
+	case serve == nil:
 		t.env.Count("drop_word_unknown_kind")
-	} else if t.spend(from, questionCost) {
+	case !t.asked.Of(from).Take(now, 1, peerQuestions, peerBurst) && !t.askedByAll.Take(now, 1, sharedQuestions, sharedBurst):
+		t.env.Count("drop_word_rate")
+	default:
 		serve(Request{From: from, Query: m.Query, nodes: t, question: m})
 	}
 }

@@ -58,6 +58,8 @@ type Nodes struct {
 	listed, own []ident.Key
 	inquiries   []*Inquiry // the open ones, oldest first
 	servers     map[wire.WordKind]func(Request)
+	asked       peer.Slot[env.Bucket]
+	askedByAll  env.Bucket
 	relayed     peer.Slot[[]relayed]
 }
 

@@ -131,7 +131,11 @@ func (c *checker) quorumInReach(n *node) (times spans) {
 			}
 			members = append(members, reach)
 		}
-		return atLeast(max(1, rule.Needed), members).or(atLeast(rule.Needed, members).and(anybody)...).or(atLeast(rule.ReadyPeers, ready).without(outnumbered)...)
+		var listed []spans
+		for _, i := range rule.Listed {
+			listed = append(listed, c.mayAsk(n, c.nodes[i]).and(n.resolved(i)))
+		}
+		return atLeast(rule.ListedNeeded, listed).or(atLeast(max(1, rule.Needed), members)...).or(atLeast(rule.Needed, members).and(anybody)...).or(atLeast(rule.ReadyPeers, ready).without(outnumbered)...)
 	}
 	from, memory := -plan.Forever, record.Memory{}
 	for _, next := range slices.Concat(n.Memories, []record.Memory{{At: plan.Forever}}) {

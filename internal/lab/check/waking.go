@@ -128,7 +128,7 @@ func (c *checker) quorumTime(w *waking, memory record.Memory) time.Duration {
 	if rule.Alone {
 		return w.start
 	}
-	ready, members := map[place]bool{}, map[int]bool{}
+	ready, members, listed := map[place]bool{}, map[int]bool{}, map[int]bool{}
 	for _, e := range w.answers {
 		if e.Ready && e.Subnet.IsValid() {
 			ready[place{subnet: e.Subnet}] = true
@@ -139,7 +139,10 @@ func (c *checker) quorumTime(w *waking, memory record.Memory) time.Duration {
 		if filed || slices.Contains(rule.Members, e.From) {
 			members[e.From] = true
 		}
-		if rule.Met(len(ready), len(members), 1) {
+		if slices.Contains(rule.Listed, e.From) {
+			listed[e.From] = true
+		}
+		if rule.Met(len(ready), len(members), len(listed), 1) {
 			return e.At
 		}
 	}

@@ -66,7 +66,14 @@ func TestOnlyAQuorumMakesANodeReady(t *testing.T) {
 			}
 		}
 	}
+	listing := func(nodes ...int) func(*world) { return func(w *world) { w.plan.Trust(nodes...) } }
 	tell(t, []story{
+		{"three of five listed nodes", with(listing(0, 1, 2, 3, 4), heard(everyone, false, 0, 1, 2)), nil},
+		{"two of them, and one that is not listed", with(listing(0, 1, 2, 3, 4), heard(everyone, false, 0, 1, 6)), early},
+		{"one of them three times", with(listing(0, 1, 2, 3, 4), heard(everyone, false, 0, 0, 0)), early},
+		{"two of four, and the node is a third", with(listing(0, 1, 2, 5), heard(everyone, false, 0, 1)), nil},
+		{"two of four, and it is not listed", with(listing(0, 1, 2, 3), heard(everyone, false, 0, 1)), early},
+		{"an unlisted one, and it alone is listed", with(listing(5), heard(everyone, false, 0)), early},
 		{"three ready peers", heard(everyone, true, 0, 1, 2), nil},
 		{"two", heard(everyone, true, 0, 1), early},
 		{"two, where a block needs two confirmations", with(twoConfirmations, heard(everyone, true, 0, 1)), nil},

@@ -27,17 +27,20 @@ type Rule struct {
 	Alone   bool
 	// ByName says that the members are the bootstrap nodes, which the node knows only once their names resolve.
 	ByName bool
+	// A further quorum is answers from ListedNeeded of the Listed, which are the other nodes that the network file trusts.
+	Listed       []int
+	ListedNeeded int
 }
 
 // Rules makes the rules of a plan's nodes.
 type Rules struct {
-	plan          *plan.Plan
-	bootstrap     []int
-	confirmations int
+	plan              *plan.Plan
+	bootstrap, listed []int
+	confirmations     int
 }
 
 // NewRules returns the Rules of a plan.
-func NewRules(p *plan.Plan) *Rules { return &Rules{p, p.Bootstrap(), p.Confirmations()} }
+func NewRules(p *plan.Plan) *Rules { return &Rules{p, p.Bootstrap(), p.Trusted(), p.Confirmations()} }
 
 // For returns the rule of a node with a memory.
 func (r *Rules) For(node int, memory record.Memory) Rule {
@@ -50,6 +53,10 @@ func (r *Rules) For(node int, memory record.Memory) Rule {
 		rule.ReadyPeers = r.confirmations
 	}
 	spec := r.plan.Nodes[node]
+	rule.Listed = slices.DeleteFunc(slices.Clone(r.listed), func(i int) bool { return i == node })
+	if rule.ListedNeeded = len(r.listed)/2 + 1; spec.Trusted {
+		rule.ListedNeeded = max(1, rule.ListedNeeded-1)
+	}
 	countsItself := !spec.NAT
 	if others == 0 {
 		rule.Members = slices.DeleteFunc(slices.Clone(r.bootstrap), func(i int) bool { return i == node })
@@ -71,7 +78,7 @@ func (r *Rules) CanTalk(a, b int) bool {
 	return a != b && (!r.plan.Nodes[a].NAT || !r.plan.Nodes[b].NAT)
 }
 
-// Met reports whether answers make a quorum, given how many came from ready peers, from members and in all.
-func (r Rule) Met(ready, members, all int) bool {
-	return r.Alone || ready >= r.ReadyPeers || members >= r.Needed && all > 0
+// Met reports whether answers make a quorum, given how many came from ready peers, from members, from listed nodes and in all.
+func (r Rule) Met(ready, members, listed, all int) bool {
+	return r.Alone || ready >= r.ReadyPeers || listed >= r.ListedNeeded || members >= r.Needed && all > 0
 }

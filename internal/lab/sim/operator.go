@@ -82,7 +82,7 @@ func (w *world) ableToGetReady() []bool {
 
 func (w *world) canHaveQuorum(node int, gone, able []bool, outnumbered time.Duration) bool {
 	rule := w.quorums.For(node, w.hosts[node].recorder.Remembered(plan.Forever))
-	var ready, against, members, all int
+	var ready, against, members, listed, all int
 	for other := range w.hosts {
 		if gone[other] || !w.quorums.CanTalk(node, other) {
 			continue
@@ -96,11 +96,14 @@ func (w *world) canHaveQuorum(node int, gone, able []bool, outnumbered time.Dura
 		if slices.Contains(rule.Members, other) {
 			members++
 		}
+		if slices.Contains(rule.Listed, other) {
+			listed++
+		}
 	}
 	if against >= ready {
 		ready = 0
 	}
-	return rule.Met(ready, members, all)
+	return rule.Met(ready, members, listed, all)
 }
 
 // mostAreGone reports whether most nodes are, or most of the dialable ones.

@@ -59,25 +59,28 @@ func (tb *Table) MedianAmong(l *logs.Log, respondents Respondents, counts func(*
 	return held[respondents.Count/2]
 }
 
-// HeldByMost returns the number through which most of the node's peers hold a producer's blocks, or zero. A running
-// node asks what they have long held, since they may be just a moment ahead of it.
+// HeldByMost returns the number through which most of the node's peers, or two trusted ones, hold a producer's blocks, or zero.
+// A running node asks what they have long held, since they may be just a moment ahead of it.
 func (tb *Table) HeldByMost(l *logs.Log) uint64 {
 	respondents := tb.Respondents()
+	through := func(cl *Claim) uint64 {
+		if tb.readiness.Starting() {
+			return cl.Through
+		}
+		return cl.Settled
+	}
 	var held []uint64
 	for _, cl := range tb.Claims(l) {
-		switch {
-		case !respondents.Has(cl.Row):
-		case tb.readiness.Starting():
-			held = append(held, cl.Through)
-		default:
-			held = append(held, cl.Settled)
+		if respondents.Has(cl.Row) {
+			held = append(held, through(cl))
 		}
 	}
+	trusted := tb.heldByTrusted(l, through)
 	if !local.OverHalf(len(held), respondents.Count) {
-		return 0
+		return trusted
 	}
 	slices.Sort(held)
-	return held[len(held)-1-respondents.Count/2]
+	return max(trusted, held[len(held)-1-respondents.Count/2])
 }
 
 // PlausibleAge holds an age past the window against the head of the peer that gave it. A false one would make every

@@ -124,6 +124,9 @@ func (tb *Table) lags(enough Share, among, sharing func(*Row) bool, overdue func
 		}
 	}
 	for _, s := range tb.unlisted {
+		if tb.MostListed(s.denies) {
+			continue
+		}
 		tally(Lag{Producer: s.key}, func(some func(*Row) bool) int {
 			return local.Count(s.reports, func(r report) bool { return some(r.row) && tb.settled(s, r.head) })
 		})

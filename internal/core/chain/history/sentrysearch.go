@@ -164,7 +164,7 @@ func (gs *Gaps) InterimAnswer(from *peer.Peer, m *wire.List) *wire.Headers {
 // askedContacts is for a key that a sentry has never listed, and so cannot fetch. It reports whether no contact has the blocks.
 func (gs *Gaps) askedContacts(from *peer.Peer, m *wire.List) bool {
 	s := gs.passedSearchOf(from, m)
-	return s != nil && gs.passOn(s, gs.node.Contacts()) && len(s.lacking) > 0 && !gs.readiness.Starting()
+	return s != nil && gs.passOn(s, gs.node.ContactsAndKept()) && len(s.lacking) > 0 && !gs.readiness.Starting()
 }
 
 // passOn asks those of some peers that have not said no. It reports whether none of them offers a block or is still waited for.

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/mesh/ask"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -31,10 +32,15 @@ type ageCheck struct {
 	source *peer.Peer
 	wants  []*Want // by sequence number; none until the check begins
 	tries  int
+	kept   map[ident.Key]ageLists
 }
 
 // noteAge follows a peer's giving the age of an awaited block. first says that the header came with it.
 func (ws *Wants) noteAge(w *Want, from *peer.Peer, first bool) {
+	trusted := ws.node.Trust.Trusts(from.Key)
+	if trusted && !slices.Contains(w.datedBy, from.Key) {
+		w.datedBy = append(w.datedBy, from.Key)
+	}
 	switch {
 	case first && w.Noted-w.Born > minorAge:
 		w.doubt = &ageCheck{source: from}
@@ -42,8 +48,10 @@ func (ws *Wants) noteAge(w *Want, from *peer.Peer, first bool) {
 			awaited.agesUnchecked = true
 			ws.node.Env.After(ageBatching, func() { ws.checkAges(w.Log) })
 		}
-	case w.doubt != nil && ws.heads.Chosen(from) && from.Key != w.doubt.source.Key:
-		w.doubt = nil
+	case w.doubt != nil && (trusted || ws.heads.Chosen(from)) && from.Key != w.doubt.source.Key:
+		if w.seconded = true; ws.datedByKept(w) {
+			ws.endDoubt(w)
+		}
 	}
 }
 
@@ -80,12 +88,21 @@ func (ws *Wants) askAges(l *logs.Log, c *ageCheck) {
 // nextHolder returns whom to ask about a check's lowest block, and has the blocks saved for which there is nobody to ask.
 func (ws *Wants) nextHolder(l *logs.Log, c *ageCheck) (holder *peer.Peer, more bool) {
 	c.wants = slices.DeleteFunc(c.wants, func(w *Want) bool { return w.doubt == nil || ws.byRef[w.Ref] != w })
+	if ws.askKeptForAges(l, c) {
+		return nil, true
+	}
+	c.wants = slices.DeleteFunc(c.wants, func(w *Want) bool {
+		if w.seconded {
+			ws.endDoubt(w)
+		}
+		return w.seconded
+	})
 	for ; len(c.wants) > 0; c.wants = c.wants[1:] {
 		holder = ws.heads.OtherHolder(l, c.wants[0].Header.Seq, c.source.Key)
 		if c.tries < ageTries && (holder != nil || !ws.heads.KnowsHolders()) {
 			break
 		}
-		c.wants[0].doubt = nil
+		ws.endDoubt(c.wants[0])
 	}
 	if len(c.wants) > 0 && holder == nil {
 		c.tries++
@@ -103,6 +120,9 @@ func (ws *Wants) savedAge(w *Want) (age, downtime time.Duration) {
 	born := w.Born
 	if w.Noted-born > minorAge && ws.ranBefore && w.Header.Seq >= w.Log.Base && !ws.node.Table.BehindSentries() {
 		born = max(born, ws.node.Started-ws.node.Store.LastStop())
+	}
+	if w.unchecked && w.Header.Seq >= w.Log.Base {
+		born = max(born, w.Noted-minorAge)
 	}
 	return max(ws.node.Now()-born, time.Nanosecond), w.Downtime + born - w.Born // zero would say that this node has made the block
 }

@@ -53,11 +53,17 @@ func (ws *Wants) noteServed(l *logs.Log, w *Want) {
 
 // Offer notes a holder of an awaited block. That one holder has lost a block, or lied, says nothing of the next.
 func (ws *Wants) Offer(w *Want, p *peer.Peer) {
-	if w.Unserved && ws.heads.Chosen(p) {
-		u := ws.failureOf(w.Log, w.Ref)
+	trusted := ws.node.Trust.Trusts(p.Key)
+	switch u := ws.failureOf(w.Log, w.Ref); {
+	case !w.Unserved:
+	case trusted: // no number of other failures counts against it, and no new session clears its own
+		w.Unserved = u != nil && slices.ContainsFunc(u.failed, func(failed *peer.Peer) bool { return failed.Key == p.Key })
+	case ws.heads.Chosen(p):
 		w.Unserved = u != nil && (len(u.failed) >= maxFailed || slices.Contains(u.failed, p))
 	}
-	w.Offer(p, ws.node.Env)
+	if w.Offer(p, ws.node.Env); trusted {
+		w.Trust(p)
+	}
 }
 
 // ReviewUnserved believes in a block again once a fetch has got further than all that failed.

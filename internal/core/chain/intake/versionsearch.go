@@ -70,7 +70,7 @@ func (vs *VersionSearches) Seek(p store.Position) (pending bool) {
 			return true
 		}
 		s := &versionSearch{Position: p, nonce: vs.node.Env.Rand.Uint32() | 1, told: env.Never}
-		s.unasked = slices.Concat(vs.node.Table.Private(), vs.node.Contacts())
+		s.unasked = slices.Concat(vs.node.Table.Private(), vs.node.ContactsAndKept())
 		i, vs.all = len(vs.all), append(vs.all, s)
 		vs.timer.Within(0)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 // Want is a genuine header whose body is not on disk yet. Other packages only read its fields.
@@ -24,6 +25,11 @@ type Want struct {
 	Noted   env.Time
 	charged limits.Allowance // to its producer, and given back unless it is saved
 	doubt   *ageCheck        // set while Born is the word of one peer, and long ago
+	// seconded says that another peer has given an age too, and datedBy has the trusted nodes that have.
+	seconded bool
+	datedBy  []ident.Key
+	// unchecked says that no trusted node could be asked yet.
+	unchecked bool
 	// news says that the header was the highest of its producer's when a ready node first saw it.
 	news bool
 	body []byte // set from its arrival until it is saved

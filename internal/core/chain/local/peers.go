@@ -77,6 +77,9 @@ func (nd *Node) Pick(from []*peer.Peer) (p *peer.Peer) {
 // Contacts returns the peers in the routing table.
 func (nd *Node) Contacts() []*peer.Peer { return nd.Table.Within(ident.Subtree{}) }
 
+// IsContact reports whether a peer is one of them.
+func (nd *Node) IsContact(p *peer.Peer) bool { return slices.Contains(nd.Contacts(), p) }
+
 // Sample returns up to n of the given peers that skip does not rule out, drawn at random. Those that
 // are not usable come only after all others.
 func (nd *Node) Sample(from []*peer.Peer, n int, skip func(*peer.Peer) bool) []*peer.Peer {

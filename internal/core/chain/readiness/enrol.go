@@ -63,7 +63,10 @@ func (tr *Tracker) pollAgain() {
 // enrol gives a row to every peer that the node has a session with. It reports whether no more are to come.
 func (tr *Tracker) enrol() (allKnown bool) {
 	s := tr.start
-	chosen := slices.Concat(tr.node.Contacts(), tr.node.Table.Private())
+	chosen := slices.Concat(tr.node.Contacts(), tr.node.Table.Private(), tr.node.CallTrusted())
+	if tr.node.Table.BehindSentries() && len(tr.node.Contacts()) > 0 {
+		tr.heads.AskThroughSentries()
+	}
 	if s.waitOver(tr.node.Now()) {
 		tr.enrolLatecomers(chosen)
 		return false
@@ -132,15 +135,19 @@ func (tr *Tracker) NoteCaller(p *peer.Peer) {
 	}
 }
 
-// askEnrolled asks the peers that have not been asked, the chosen ones first. During the wait after the
-// quorum it asks the silent ones again too.
+// askEnrolled asks the peers that have not been asked, the chosen ones first, and trusted ones however crowded the table is.
+// During the wait after the quorum it asks the silent ones again too.
 func (tr *Tracker) askEnrolled() {
 	s := tr.start
 	insist := s.quorumAt != env.Never && !s.waitOver(tr.node.Now())
 	var due []*heads.Row
 	for _, r := range tr.heads.Rows() {
 		again := insist && r.State == heads.Silent && !r.Complete
-		if !r.Peer.Gone && (r.State == heads.Unasked || again) {
+		switch {
+		case r.Peer.Gone || r.State != heads.Unasked && !again:
+		case tr.heads.Trusted(r):
+			tr.heads.Ask(r.Peer, false)
+		default:
 			due = append(due, r)
 		}
 	}

@@ -189,6 +189,7 @@ func (tr *Tracker) ListsChanged() { tr.listed = tr.node.Now() }
 
 // Poll keeps the table of heads current. It runs each tick.
 func (tr *Tracker) Poll() {
+	tr.heads.FollowTrusted()
 	if tr.Starting() {
 		tr.pollAgain()
 	} else {

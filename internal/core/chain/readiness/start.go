@@ -66,7 +66,9 @@ type start struct {
 	caughtUp env.Time
 	// named is the highest number of each producer that any answer has named before the wait was over.
 	named map[*logs.Log]uint64
-	open  int // claims, at the last review
+	// proven is as much of that as a signed header or most peers bore out shortly after the wait. It is nil until then.
+	proven map[*logs.Log]uint64
+	open   int // claims, at the last review
 	// fetched is the bytes of each producer's blocks from before the start that the node has saved in it.
 	fetched map[*logs.Log]int64
 	// advanced is when the last of those was saved, or else since. An application that defers blocks is not stuck while that moves.
@@ -76,6 +78,7 @@ type start struct {
 	unmet      map[*heads.Row]bool // the rows that have named something which the node has yet to save
 	recalled   map[*heads.Row]bool // those whose sessions have ended, and whose peers are being dialed again
 	latecomers map[*heads.Row]lateness
+	expected   map[ident.Key]bool // the trusted nodes whose relayed answers have had their wait for service
 	// settled is the rows that have counted since the wait for answers ended. What they name later holds the start only until
 	// its headers show its age, and after caughtUp not at all. Nodes that start together would else chase each other's heads for as long as blocks overlap.
 	settled map[*heads.Row]bool
@@ -116,10 +119,11 @@ func (tr *Tracker) BeginStart(cause Reason) {
 		cause:   cause, since: now, advanced: now, id: tr.node.Env.Rand.Uint32() | 1, interrupted: tr.start != nil, keptStore: tr.node.Store.Begun(),
 		answeredAt: env.Never, quorumAt: env.Never, caughtUp: env.Never, named: map[*logs.Log]uint64{}, fetched: map[*logs.Log]int64{},
 		unmet: map[*heads.Row]bool{}, recalled: map[*heads.Row]bool{}, latecomers: map[*heads.Row]lateness{},
-		settled: map[*heads.Row]bool{},
+		settled: map[*heads.Row]bool{}, expected: map[ident.Key]bool{},
 	}
 	tr.start.watchdog.Expect(now)
 	tr.heads.Drop(func(*heads.Row) bool { return true })
+	tr.heads.DropRelayed()
 	tr.keys.ForgetPlaces()
 	tr.memory.Recall()
 	tr.node.Table.ResetRollCall() // who was present before a sleep has to be found again
@@ -146,7 +150,7 @@ func (s *start) givesUpOn(r *heads.Row, now env.Time) bool {
 // or while the node caught up with those.
 func (s *start) awaits(w *intake.Want) bool {
 	heardEarly := !s.waitOver(w.Noted-lateHeaders) || s.cameWhileCatchingUp(w)
-	named := !w.Pushed && w.Header.Seq <= s.named[w.Log]
+	named := !w.Pushed && w.Header.Seq <= s.named[w.Log] && (s.proven == nil || w.Header.Seq <= s.proven[w.Log])
 	return w.Published() < s.since || heardEarly || named
 }
 
@@ -174,7 +178,7 @@ func (tr *Tracker) reviewStart() {
 	allKnown := tr.enrol()
 	tr.noteTouch()
 	tr.askEnrolled()
-	if !s.resumes && (s.doubts || s.answeredAt <= now-local.TickEvery) { // most starts have a majority by then
+	if !s.resumes && !tr.heads.MostListed(complete) && (s.doubts || s.answeredAt <= now-local.TickEvery) { // most starts have a majority by then
 		tr.memory.SeatJury(complete)
 	}
 	tr.reviewInformed()
@@ -192,7 +196,7 @@ func (tr *Tracker) reviewStart() {
 	if waitsForRoom {
 		s.lateWatchdog.Reset(now)
 	}
-	nobodyMissing := allKnown && !s.interrupted && !tr.awaitsCallers() && !tr.memory.AwaitsUnlocated()
+	nobodyMissing := allKnown && !s.interrupted && !tr.awaitsCallers() && !tr.memory.AwaitsUnlocated() && tr.trustedHaveAnswered()
 	allAnswered := nobodyMissing && tr.heads.Count(func(r *heads.Row) bool { return !r.Complete }) == 0
 	// A node that is behind may be ready a moment later, so it goes on asking newcomers.
 	heardEnough := s.quorumAt != env.Never && allAnswered && tr.keepsUp() || s.waitOver(now)
@@ -229,7 +233,7 @@ func (tr *Tracker) reviewStart() {
 
 // restsOnOthers reports whether the start has no majority of its own, and so must hear that its ready peers are still in touch.
 func (tr *Tracker) restsOnOthers() bool {
-	return !tr.start.resumes && (tr.memory.AwaitsJury() || tr.node.Table.BehindSentries())
+	return !tr.start.resumes && (tr.memory.AwaitsJury() || tr.node.Table.BehindSentries()) && !tr.heads.MostListed(complete)
 }
 
 // deserted reports whether such a start has no ready peer left to ask. It waits for one as long as a running node would.
@@ -239,9 +243,12 @@ func (tr *Tracker) deserted() bool {
 
 func complete(r *heads.Row) bool { return r.Complete }
 
-// quorum reports whether some rows are enough for the start.
+// quorum reports whether some rows are enough for the start. Most of the listed nodes are no minority, so they need no jury.
 func (tr *Tracker) quorum(has func(*heads.Row) bool) bool {
-	if tr.start.resumes {
+	switch {
+	case tr.heads.MostListed(has):
+		return true
+	case tr.start.resumes:
 		return tr.memory.Quorum(has)
 	}
 	return tr.memory.SureQuorum(has, tr.start.doubts)
@@ -314,7 +321,8 @@ func (tr *Tracker) reviewInformed() {
 			tr.heads.ReviewClaims() // some questions have waited for this
 		}
 	}
-	if s.informed && !tr.located && !tr.bases.Locating() && !tr.endings.AwaitsEnds() {
+	trustedHeard := tr.heads.AllAnswered(tr.node.DialedTrusted()) || tr.StartLongAnswered()
+	if s.informed && trustedHeard && !tr.located && !tr.bases.Locating() && !tr.endings.AwaitsEnds() {
 		tr.located = true
 		tr.upkeep.Run()
 	}
@@ -328,6 +336,8 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 	s.forgetDropped()
 	s.open = 0
 	s.spared = tr.toSpare()
+	tr.proveNamed()
+	waits = tr.reviewRelayed()
 	for _, l := range tr.heads.Claimed() {
 		own := tr.node.Signs(l.Key)
 		greedy := tr.limiter.Greedy(l)
@@ -371,6 +381,19 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 	return waits || s.open > 0 || tr.wants.AwaitsHeaders(), waitsForRoom
 }
 
+// proveNamed stops believing the numbers that only a few heads have named. New blocks would else pass for old ones
+// up to a false head, and the chain's own progress would serve that claim.
+func (tr *Tracker) proveNamed() {
+	s := tr.start
+	if s.proven != nil || !s.waitOver(tr.node.Now()-lateHeaders) {
+		return
+	}
+	s.proven = map[*logs.Log]uint64{}
+	for _, l := range tr.heads.Claimed() {
+		s.proven[l] = max(tr.wants.Known(l), tr.limiter.HighestRefused(l), tr.heads.HeldByMost(l))
+	}
+}
+
 // toSpare picks the producer to spare, among those beside which another is active: the first with a long backlog,
 // or else the one whose deferred blocks keep most claims open.
 func (tr *Tracker) toSpare() (spared sparing) {
@@ -400,6 +423,10 @@ func (tr *Tracker) longBacklog(l *logs.Log) bool {
 // mayBeConfirmed reports whether enough nodes for a confirmation may have had the blocks of a producer that this one lacks.
 // Only a ready peer's answer shows that it has not: any other may have lost its disk.
 func (tr *Tracker) mayBeConfirmed(l *logs.Log) bool {
+	// A single listed node that may have had them settles nothing: the other that confirmed them may deny it.
+	if claiming, possible, needed := tr.listedReplicas(l); needed && (possible == 0 || claiming >= local.Seconded) {
+		return possible > 0
+	}
 	replicas := map[ident.Key]bool{}
 	for _, known := range tr.memory.Others() {
 		replicas[known.Key] = true
@@ -531,6 +558,7 @@ func (tr *Tracker) endStart() {
 		tr.inTouch = env.Never // the operator knows of the silence
 	}
 	tr.node.Table.EndRollCall()
+	tr.heads.DropRelayed()
 	if tr.spared = s.spared; s.spared.deferred {
 		tr.node.Env.Log.Warn("the node does not wait for the deferred blocks of one producer", "producer", s.spared.log.Key)
 	} else if s.spared.log != nil {

@@ -35,6 +35,7 @@ func (rec *Records) RunErrand(from *peer.Peer, m *wire.Errand) bool {
 	e, now := rec.errands.Of(from), rec.node.Now()
 	if blind := rec.heads.BlindTo(m); e.start != m.Start || e.blocks != m.Blocks || e.blind != blind {
 		*e = errand{start: m.Start, blocks: m.Blocks, blind: blind, since: now}
+		rec.heads.AskTrusted(now) // the peer waits for what they name, and can get it only from here
 	}
 	if e.done {
 		return true

@@ -159,7 +159,7 @@ func (rec *Records) rivalsTop(l *logs.Log, h *block.Header) bool {
 
 // AskAround asks all contacts, private peers and a key's recorders, and reports whether each has answered since a time or is silent.
 func (rec *Records) AskAround(key ident.Key, since env.Time) bool {
-	contacts := rec.heads.Sweep(slices.Concat(rec.node.Contacts(), rec.node.Table.Private()), since)
+	contacts := rec.heads.Sweep(slices.Concat(rec.node.ContactsAndKept(), rec.node.Table.Private()), since)
 	return rec.FindRecorders(key, since) && rec.heads.Sweep(rec.recorders[key].peers, since) && contacts
 }
 

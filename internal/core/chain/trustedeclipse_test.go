@@ -127,6 +127,9 @@ func TestAPartyWithAllContactsMakesNoNodeReadyEarlyOrSkipABlock(t *testing.T) {
 					}
 					e.run(10 * time.Second)
 					e.wantWholeStream()
+					if start := e.victim.Store.WindowStart(e.nodes[0].key, e.victim.env.Now()); start != 1 {
+						t.Errorf("it tells joiners to begin at block %d", start)
+					}
 				})
 			}
 		}
@@ -227,7 +230,7 @@ func claimingMore(producer *node) alteration {
 		if ok {
 			top := producer.Store.Count(producer.key) + 1000
 			heads.Ready = false
-			heads.Heads = []wire.Head{{Producer: wire.ProducerOf(producer.key), Base: 1, Start: 1, Settled: uint64(top), Through: uint64(top), Top: uint64(top)}}
+			heads.Heads = []wire.Head{{Producer: wire.ProducerOf(producer.key), Base: 1, Start: 1, Settled: top, Through: top, Top: top}}
 		}
 		return dropping(wire.TypeHeaders)(m)
 	}

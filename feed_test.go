@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/votes"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -138,8 +139,8 @@ func TestTheVotesOfNextAndOfTheJudgeStayTheApplicationsOwn(t *testing.T) {
 func TestVotesThatTheNodeLacksAreMissedByTheStreamsThatWouldCarryThem(t *testing.T) {
 	n := &Node{life: t.Context()}
 	streams := map[*VoteStream]uint64{n.Votes(): 3, n.VotesInWindow(): 7}
-	n.ballots.feed.miss(3, false)
-	n.ballots.feed.miss(4, true)
+	n.ballots.feed.miss(votes.Loss{Kind: votes.Lost, Votes: 3})
+	n.ballots.feed.miss(votes.Loss{Kind: votes.Lost, Votes: 4, Early: true})
 	for s, want := range streams {
 		if _, missed, err := s.Next(t.Context()); missed != want || err != nil {
 			t.Errorf("missed %d, want %d: %v", missed, want, err)

@@ -84,7 +84,7 @@ func nextVote(t *testing.T, stream *larkcast.VoteStream) string {
 	t.Helper()
 	votes, _, err := stream.Next(nodetest.Context(t))
 	if must(t, err); len(votes) != 1 {
-		t.Fatalf("got %q", votes)
+		t.Fatalf("got %v", votes)
 	}
 	return string(votes[0].Data)
 }

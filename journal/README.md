@@ -81,6 +81,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [fair-shares](fair-shares.md) | one greedy key, and a false age |
 | **Votes** | |
 | [votes-push](votes-push.md) † | crews of relays, since packets cost more than bytes |
+| [votes-reports](votes-reports.md) | what a stream is told: `late`, exact counts, estimates, and times that nobody has a count of |
 | [votes-recovery](votes-recovery.md) | tallies and filters, mute peers, and delivering at most once |
 | [votes-lease](votes-lease.md) † | a record on disk, so that no restart repeats a vote |
 | [votes-faults](votes-faults.md) † | what the random faults did to votes: fast clocks, lone voters, shuns |

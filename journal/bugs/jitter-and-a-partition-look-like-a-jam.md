@@ -38,7 +38,7 @@ Left to try: end that evidence once a silent peer is heard again, and refute wit
 
 ## Test
 
-`TestAPartitionUnderJitterBringsNoOldVotes` is expected to fail. It passes if unanswered polls are ignored.
+Old votes are now [delivered and marked](../votes-reports.md), so this is no longer a fault.
 
 ## Votes that are 10 s old
 

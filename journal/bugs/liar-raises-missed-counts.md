@@ -1,6 +1,6 @@
 # One lying peer raises every node's count of missed votes
 
-**Found by** reading the census (a model), and reproduced in virtual time. **Open:** the fix that was built hides real losses.
+**Found by** reading the census (a model), and reproduced in virtual time. The fix that was built hides real losses, so such counts are [marked as estimates](../votes-reports.md).
 
 ## How it shows
 
@@ -24,4 +24,4 @@ Once the peer has forgotten the votes, it sends the same bytes in both. A node t
 
 ## Test
 
-`TestALyingPeerRaisesNoCountOfMissedVotes` is expected to fail. `TestAFalseCensusAddsNoMoreThanTheNetworkCouldHaveCarried` holds the bound.
+`TestALyingPeerRaisesNoExactCount` holds that. `TestAFalseCensusAddsNoMoreThanTheNetworkCouldHaveCarried` holds the bound.

@@ -32,7 +32,7 @@ Each of these keeps votes that are promised. Where the two promises conflict, de
 | 20 s old | Shared links are [jammed](shared-links-collapse.md). | 99.0% of the votes arrived in place of 99.98%. |
 | 19 s old | It arrived within the window, and waited for a processor. | [In a storm](../votes-backlog.md), the worst node got 48% of the votes in place of 99.4%. |
 
-`TestNoVoteIsDeliveredAfterItsWindow` is expected to fail. No node can pass both it and `TestANodeThatIsAwayForLittleMoreThanTheWindowLosesNoVote`: a vote from the first second of a cut of 6 s is over 5 s old when the first packet comes.
+Old votes are now [marked `late`](../votes-reports.md). No node can both keep to the window and pass `TestANodeThatIsAwayForLittleMoreThanTheWindowLosesNoVote`: a vote from the first second of a cut of 6 s is over 5 s old when the first packet comes.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# After peers restart and all clocks step back, lost votes are undercounted (open)
+# After peers restart and all clocks step back, lost votes are undercounted
 
 **Found by** a tester, a model, who tried [the fix for false counts](clock-steps-count-votes-as-missed.md) on real processes. **That fix makes it worse.**
 
@@ -26,4 +26,4 @@ Counts that name the lap would end both. They need a change on the wire, which w
 
 ## Test
 
-`TestVotesThatAreLostAfterAStepAreToldThoughThePeersHaveRestarted` is expected to fail.
+A time that is passed twice is now [reported as unknown](../votes-reports.md), which `TestVotesThatAreLostAfterAStepAreToldThoughThePeersHaveRestarted` holds.

@@ -113,7 +113,7 @@ func (w *world) broadcast(senders ...*node) {
 			hearing.Go(func() {
 				ctx, heard := context.WithCancel(ctx)
 				defer heard()
-				_ = n.Votes(ctx, listening.Done, func(v larkcast.Vote) {
+				_ = n.Votes(ctx, client.VoteQuery{}, listening.Done, func(v larkcast.Vote) {
 					if bytes.Equal(v.Data, vote) {
 						heard()
 					}

@@ -27,7 +27,7 @@ func sound() *record {
 		r.Reads = append(r.Reads, &reader{Kind: kind, Stayed: true, Events: append([]event{{Name: "open", Node: 1}}, events...)})
 	}
 	for node := range nodeCount {
-		r.Lives = append(r.Lives, &life{Node: node, To: forever, Votes: []heardVote{{Serial: 0, ID: "a", At: 6 * second}, {Serial: 1, ID: "b", At: 6 * second}}})
+		r.Lives = append(r.Lives, &life{Node: node, To: forever, Votes: []heardVote{{Serial: 0, ID: "a", At: 6 * second, Signed: 5 * second}, {Serial: 1, ID: "b", At: 6 * second, Signed: 5 * second}}})
 		for _, at := range []moment{10 * second, 21 * second} {
 			r.Sights = append(r.Sights, sight{Node: node, From: at, To: at, Ready: true, Heads: heads})
 		}
@@ -96,6 +96,19 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"vote_stale", func(r *record) { r.Lives[1].From = 6 * second }},
 		{"votes_lost", func(r *record) { r.Lives[1].Votes, r.Lives[1].Counted = nil, 2 }},
 		{"votes_uncounted", func(r *record) { cutOff(r, 1); r.Lives[1].Votes, r.Lives[1].Counted = nil, 1 }},
+		{"votes_untold", func(r *record) {
+			cutOff(r, 1)
+			r.Calm, r.Lives[1].Votes, r.Lives[1].Counted = time.Minute, nil, 2
+			r.Lives[1].Missed = []missedVotes{{From: 6 * second, To: 9 * second, Count: 2}}
+		}},
+		{"votes_untold", func(r *record) {
+			cutOff(r, 1)
+			r.Calm, r.Lives[1].Votes, r.Lives[1].Counted = time.Minute, nil, 2
+			r.Lives[1].Missed = []missedVotes{{From: 4 * second, To: 9 * second, Count: 1}}
+		}},
+		{"missed_wrong", func(r *record) { r.Lives[1].Missed = []missedVotes{{From: 0, To: 9 * second, Count: 1, Exact: true}} }},
+		{"late_wrong", func(r *record) { r.Lives[1].Votes[0].Late = true }},
+		{"late_wrong", func(r *record) { r.Lives[1].Votes[0].At = 15 * second }},
 		{"vote_unheld", func(r *record) {
 			for _, l := range r.Lives {
 				l.Votes = l.Votes[:1]

@@ -50,6 +50,7 @@ func (v *verdict) votes(r *record) {
 		v.breach("votes_lost", "all nodes together missed %d of %d votes", allLost, allOwed)
 	}
 	v.waitedVotes(r, heard)
+	v.voteReports(r, heard)
 }
 
 func count(yes bool) int {

@@ -30,7 +30,8 @@ type message struct {
 	Size, Accepted, Count                     int
 	Hashes, Siblings, Providers               []string
 	Data, Signed, Signature                   []byte
-	Possible, Ready                           bool
+	Possible, Ready, Late, Exact              bool
+	Time, To                                  time.Time
 	Heads                                     []position
 	Notes                                     []struct{ Code string }
 	Drops, Events                             map[string]int

@@ -56,6 +56,7 @@ type life struct {
 
 	Listening moment // when its stream of votes was open
 	Votes     []heardVote
+	Missed    []missedVotes  `json:",omitempty"`
 	Messages  []heardMessage `json:",omitempty"`
 	Counted   int            // votes that the stream or the last status reported as lost
 	Uncounted float64        // seconds for which that status said its counts may be too low
@@ -157,7 +158,16 @@ type heardVote struct {
 	Serial   int
 	ID       string
 	At       moment
-	Unproven bool `json:",omitempty"` // its signature, signed bytes and ID do not fit
+	Unproven bool   `json:",omitempty"` // its signature, signed bytes and ID do not fit
+	Signed   moment // by its time, which an earlier release does not give
+	Late     bool   `json:",omitempty"`
+}
+
+// missedVotes is a missed event.
+type missedVotes struct {
+	From, To moment
+	Count    int
+	Exact    bool
 }
 
 // any reports whether a fault that matches may have been in force in a span.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
@@ -67,12 +68,12 @@ func (n *node) cast(c cast) {
 	n.w.edit(func(r *record) { r.Casts = append(r.Casts, c) })
 }
 
-// proves reports whether a vote's signature, signed bytes and ID fit its voter and data. Each proof is verified once.
+// proves reports whether a vote's signature, signed bytes, time and ID fit its voter and data. Each proof is verified once.
 func (w *world) proves(vote message) bool {
-	const dataOffset = 57
+	const timeOffset, dataOffset = 47, 57
 	key, err := hex.DecodeString(vote.Voter)
 	if err != nil || len(key) != ed25519.PublicKeySize || len(vote.Signed) != dataOffset+len(vote.Data) || !bytes.HasSuffix(vote.Signed, vote.Data) ||
-		vote.ID != digest(slices.Concat(key, vote.Signed)) {
+		vote.ID != digest(slices.Concat(key, vote.Signed)) || vote.Time.UnixMicro() != int64(binary.BigEndian.Uint64(vote.Signed[timeOffset:])) {
 		return false
 	}
 	_, seen := w.proofs.LoadOrStore(vote.ID+string(vote.Signature), nil)
@@ -91,7 +92,15 @@ func (n *node) hearVotes(alive context.Context, l *life) {
 			n.w.edit(func(*record) { l.Listening = n.w.now() })
 		case "vote":
 			v := heardVote{Serial: serialOf(got.message), ID: got.ID, At: n.w.now(), Unproven: !l.Old && !n.w.proves(got.message)}
+			if !l.Old {
+				v.Signed, v.Late = got.Time.Sub(n.w.began), got.Late
+			}
 			n.w.edit(func(*record) { l.Votes = append(l.Votes, v) })
+		case "missed":
+			if from, err := time.Parse(time.RFC3339, got.From); err == nil { // an earlier release gives no times
+				m := missedVotes{From: from.Sub(n.w.began), To: got.To.Sub(n.w.began), Count: got.Count, Exact: got.Exact}
+				n.w.edit(func(*record) { l.Missed = append(l.Missed, m) })
+			}
 		}
 	}
 }

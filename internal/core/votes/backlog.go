@@ -1,6 +1,7 @@
 package votes
 
 import (
+	"math"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
@@ -46,7 +47,25 @@ func (in *intake) countLosses() {
 			}
 		}
 	}
-	in.losses.expire(in.waiting)
+	in.losses.expire(in.waiting, in.firstQueued())
+}
+
+// firstQueued returns the first slot that has a vote which may yet enter the window, counted or not.
+func (in *intake) firstQueued() uint64 {
+	first, kept := uint64(math.MaxUint64), in.window.oldestKept()
+	note := func(entries []entry) {
+		for i := range entries {
+			if e := &entries[i]; e.stage <= verified {
+				first = min(first, max(e.vote.Time>>slotBits, kept))
+			}
+		}
+	}
+	note(in.batch.entries)
+	note(in.background.entries)
+	for which := range rejudge {
+		note(in.queues[which].entries)
+	}
+	return first
 }
 
 // drop counts an entry's vote as dropped, unless it has been.

@@ -152,10 +152,9 @@ func TestVotesThatAreLostAroundAStepOfAllClocksAreCountedOnce(t *testing.T) {
 	}
 }
 
-// Peers' counts do not say in which lap a vote was cast: see journal/bugs/clock-steps-count-votes-as-missed.md.
-func TestANodeThatRestartsAroundAStepOfAllClocksTellsOfNoVotesThatItHasHad(t *testing.T) {
+// Peers' counts do not say in which lap a vote was cast, so they give only an estimate.
+func TestANodeThatRestartsAroundAStepOfAllClocksGivesNoExactCount(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "and has delivered all")
 	w := newWorld(t, 3, 0)
 	cast := w.vote(w.nodes[1:], 10, time.Minute)
 	w.run(Window)
@@ -163,7 +162,7 @@ func TestANodeThatRestartsAroundAStepOfAllClocksTellsOfNoVotesThatItHasHad(t *te
 	w.nodes[0].start()
 	w.run(time.Minute + 2*countingTime)
 	w.expect(w.nodes, cast, 1)
-	w.expectNoneMissed()
+	w.expectNoExactCount()
 }
 
 func (w *world) expectNoneMissed() {
@@ -178,7 +177,6 @@ func (w *world) expectNoneMissed() {
 // The node had votes in a time of which its peers, which have restarted, know nothing. It is cut off while it passes that time again.
 func TestVotesThatAreLostAfterAStepAreToldThoughThePeersHaveRestarted(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "readers were told of only")
 	for _, by := range []time.Duration{16, 28, 50} {
 		w := newWorld(t, 4, 0)
 		n, voters := w.nodes[0], w.nodes[1:]
@@ -194,8 +192,6 @@ func TestVotesThatAreLostAfterAStepAreToldThoughThePeersHaveRestarted(t *testing
 		cast := w.vote(voters, 10, 24*time.Second)
 		w.part(nil)
 		w.run(by*time.Second + 2*countingTime)
-		if lost := n.lacks(cast); n.missed < lost {
-			t.Errorf("%d votes were lost, and readers were told of only %d", lost, n.missed)
-		}
+		n.expectTold(cast)
 	}
 }

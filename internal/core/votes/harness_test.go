@@ -40,6 +40,7 @@ type world struct {
 	network *network.Network
 	depth   int // of every neighbourhood
 	nodes   []*node
+	signed  map[string]uint64 // the time of each vote that was cast, by its data
 }
 
 type node struct {
@@ -66,6 +67,7 @@ type node struct {
 	unmet       int // sentries
 	missed      int // votes since the start of which its readers were told
 	missedEarly int // and from before it
+	reports     []Loss
 	// onTable, if set, is called whenever it reads its table.
 	onTable func()
 	// choked is the bytes a second to which its downlink has fallen without its knowledge, or zero.
@@ -86,7 +88,7 @@ type node struct {
 
 // newWorld starts n nodes, all of them voters, after setup has adjusted them.
 func newWorld(t testing.TB, n, depth int, setup ...func(*world)) *world {
-	w := &world{Network: nettest.New(0), t: t, depth: depth, rand: rand.New(rand.NewPCG(1, 2)), suite: standin.NewSuite()}
+	w := &world{Network: nettest.New(0), t: t, depth: depth, rand: rand.New(rand.NewPCG(1, 2)), suite: standin.NewSuite(), signed: map[string]uint64{}}
 	w.clock, w.Rand, w.Epoch = w.Clock, w.rand, epoch
 	var keys []ident.Key
 	for i := range n {
@@ -150,11 +152,12 @@ func (n *node) start() {
 		NeighbourLag: crowd, Remembered: n.remembered, Probe: n.ping, Ready: func() bool { return !n.unready }, DownlinkLimits: func() { n.limited++ },
 		Sentries:  func() ([]ident.ID, int) { return nil, n.unmet },
 		JudgeDown: func() bool { return n.judgeDown },
-		Missed: func(votes int, early bool) {
-			if !early {
-				n.missed += votes
+		Missed: func(loss Loss) {
+			n.reports = append(n.reports, loss)
+			if !loss.Early {
+				n.missed += loss.Votes
 			} else {
-				n.missedEarly += votes
+				n.missedEarly += loss.Votes
 			}
 		},
 		Deliver: func(v *wire.Vote, early bool) {
@@ -251,6 +254,7 @@ func (n *node) cast(data string) (err error) {
 		var v *wire.Vote
 		if v, err = n.Draft(n.self, []byte(data), n.urges); err == nil {
 			v.Sig = n.w.suite.Sign(n.key, v.AppendSigned(nil, n.roll.domain))
+			n.w.signed[data] = v.Time
 			err = n.Cast(v)
 		}
 	})

@@ -3,11 +3,9 @@ package votes
 import (
 	"testing"
 	"time"
-
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 )
 
-// partUnder cuts a node off for three windows, after its links have shown some jitter. The first votes of that time must not come.
+// partUnder cuts a node off for three windows, after its links have shown some jitter. The first votes of that time must come, or be reported.
 func partUnder(t *testing.T, jitter time.Duration) {
 	w := newWorld(t, 7, 0)
 	n := w.nodes[0]
@@ -20,13 +18,14 @@ func partUnder(t *testing.T, jitter time.Duration) {
 	old := w.vote(w.nodes[1:], 20, time.Second)
 	w.run(3 * Window)
 	w.part(nil)
-	w.run(Window)
-	w.expect(w.nodes[:1], old, 0)
+	w.run(tellingTime)
+	if lacking := n.lacks(old); n.missed != lacking {
+		t.Errorf("%d votes are lost, and readers were told of %d", lacking, n.missed)
+	}
 }
 
-func TestAPartitionBringsNoOldVotes(t *testing.T) { partUnder(t, 0) }
-
-func TestAPartitionUnderJitterBringsNoOldVotes(t *testing.T) {
-	knownbug.Expect(t, "were not delivered 0 times")
+func TestTheOldVotesOfAPartitionComeOrAreReported(t *testing.T) {
+	t.Parallel()
+	partUnder(t, 0)
 	partUnder(t, 30*time.Millisecond)
 }

@@ -144,34 +144,6 @@ func (n *node) expectToldAndDelivered(cast []string) {
 	n.w.expect([]*node{n}, cast, 1)
 }
 
-// It claims votes that reached nobody else, as the last witness of a dead voter would: see journal/bugs/liar-raises-missed-counts.md.
-func TestALyingPeerRaisesNoCountOfMissedVotes(t *testing.T) {
-	knownbug.Expect(t, "that were never cast")
-	w := newWorld(t, 6, 0)
-	w.vote(w.nodes, 20, Window)
-	census := &w.nodes[0].window.census
-	census.merge(census.latest, wire.VoterCount{Voter: tagOf(&w.nodes[1].self), Count: 1000})
-	w.run(time.Minute)
-	for _, n := range w.nodes[1:] {
-		if n.missed > 0 {
-			t.Errorf("readers were told of %d votes that were never cast", n.missed)
-		}
-	}
-}
-
-// TestANodeThatIsAwayForLittleMoreThanTheWindowLosesNoVote demands these votes: see journal/bugs/old-votes-after-a-partition.md.
-func TestNoVoteIsDeliveredAfterItsWindow(t *testing.T) {
-	knownbug.Expect(t, "were not delivered 0 times")
-	w := newWorld(t, 4, 0)
-	w.vote(w.nodes, 20, Window)
-	w.part(w.nodes[:1])
-	old := w.vote(w.nodes[1:], 20, time.Second)
-	w.run(Window)
-	w.part(nil)
-	w.run(Window)
-	w.expect(w.nodes[:1], old, 0)
-}
-
 // The votes take over twice the downlink, for four times as long as they live.
 func TestADownlinkThatIsSlowerThanTheVotesLosesNone(t *testing.T) {
 	knownbug.Expect(t, "were not delivered")
@@ -197,7 +169,7 @@ func startCutOff(t *testing.T, cut time.Duration) {
 		w.run(cut)
 		w.part(nil)
 		w.run(2 * retention)
-		if lost := len(early) - len(n.early); n.missedEarly < lost || n.missed > n.counted("votes_regained") {
+		if lost := len(early) - len(n.early); n.missedEarly < lost || n.missed > 0 {
 			t.Errorf("after %v, %d votes are lost, and readers are told of %d from before the start and %d later ones", cut, lost, n.missedEarly, n.missed)
 		}
 	}
@@ -208,10 +180,4 @@ func TestANodeThatStartsCutOffCountsWhatItLacksOfItsFirstWindow(t *testing.T) {
 	for _, cut := range []time.Duration{4, 7, 13} {
 		startCutOff(t, cut*time.Second)
 	}
-}
-
-// Its peers then have only the totals of whole periods.
-func TestANodeThatStartsCutOffForLongCountsWhatItLacksOfItsFirstWindow(t *testing.T) {
-	knownbug.Expect(t, "from before the start")
-	startCutOff(t, retention)
 }

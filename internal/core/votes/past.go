@@ -32,6 +32,9 @@ func periodOf(slot uint64) uint64 { return slot >> periodBits }
 
 func lastSlotOf(period uint64) uint64 { return (period+1)<<periodBits - 1 }
 
+// timeOfPeriod returns the first vote time of a period.
+func timeOfPeriod(period uint64) uint64 { return period << (periodBits + slotBits) }
+
 // add counts votes of a period.
 func (p *past) add(period uint64, votes int) {
 	if votes <= 0 {

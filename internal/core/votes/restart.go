@@ -3,7 +3,6 @@ package votes
 import (
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -72,10 +71,10 @@ func (r *recovery) hasten(short shortfall) {
 }
 
 // firstPostponed returns the first slot that a peer will keep for over lastTries more, if votes go on as in its tally.
-// One of an earlier release keeps none for long enough, and a starved node needs all of the time.
-func (r *recovery) firstPostponed(p *peer.Peer, tally *wire.VoteTally) uint64 {
-	w, own := r.window, wire.Own()
-	if !p.Abilities.Covers(&own) || r.load.starved() {
+// A starved node needs all of the time.
+func (r *recovery) firstPostponed(tally *wire.VoteTally) uint64 {
+	w := r.window
+	if r.load.starved() {
 		return w.now() >> slotBits
 	}
 	held := float64(min(heldSeconds*w.most, maxHeldBytes/w.meanSize()) / 2)

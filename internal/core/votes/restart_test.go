@@ -173,13 +173,10 @@ func TestAnAnswerThatIsLostDoesNotKeepTheDownlinkBooked(t *testing.T) {
 
 func TestVotesFromBeforeTheStartFollowMissedBlocksOnlyWhilePeersKeepThem(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ olderPeer, catchesUp bool }{{false, true}, {false, false}, {true, false}} {
+	for _, c := range []struct{ catchesUp bool }{{true}, {false}} {
 		n, holder, cast := restartUnder(t, 100, time.Second)
 		n.Contacts, n.pace.pressed = []*peer.Peer{n.view[holder]}, true
-		if n.view[holder].Abilities = wire.Own(); c.olderPeer {
-			n.view[holder].Abilities = wire.Abilities{}
-		}
-		if n.w.run(2 * Window); (len(n.early) > 0) != c.olderPeer {
+		if n.w.run(2 * Window); len(n.early) > 0 {
 			t.Errorf("%+v: %d votes came before the blocks", c, len(n.early))
 		}
 		if n.pace.pressed = !c.catchesUp; n.pace.pressed {

@@ -53,6 +53,9 @@ func (u *upstream) cannotJudge() bool { return u.judgeDown != nil && u.judgeDown
 // whole reports whether the node and its private peers are the whole network.
 func (u *upstream) whole() bool { return len(u.table.Within(ident.Subtree{})) == 0 && u.ready() }
 
+// neverMet reports whether the node and its private peers have been the whole network throughout this run.
+func (u *upstream) neverMet() bool { return !u.silence.everAnswered && u.whole() }
+
 // alone reports whether the node, its private peers and some of their sentries have always been the whole network.
 // Contacts that have gone may be alive behind a cut.
 func (u *upstream) alone(sentries []uint32) bool {

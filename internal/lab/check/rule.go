@@ -50,6 +50,8 @@ const (
 	VotesLost         Rule = "votes_lost"         // too many votes never arrived
 	UnluckyNode       Rule = "unlucky_node"       // too many never arrived at one node
 	VoteUncounted     Rule = "vote_uncounted"     // a lost vote is in no counter
+	VoteUntold        Rule = "vote_untold"        // a stream was not told of a lost vote
+	VoteMisreported   Rule = "vote_misreported"   // an exact count of missed votes, or a mark of lateness, was false
 	VotesRefused      Rule = "votes_refused"      // a healthy voter's node refused too many
 )
 

@@ -214,6 +214,27 @@ func TestVotes(t *testing.T) {
 		}, nil},
 		{"one pair in a thousand is lost", func(w *world) { w.loseVotes(5, 0, 21) }, nil},
 		{"or more", func(w *world) { w.loseVotes(5, 0, 22) }, breaks(check.VotesLost)},
+		{"a lost vote is in no report", func(w *world) {
+			w.loseVotes(5, 0, 3)
+			w.nodes[5].Votes.Missed[0].From += sec
+		}, breaks(check.VoteUntold)},
+		{"a report counts too few", func(w *world) {
+			w.loseVotes(5, 0, 3)
+			w.nodes[5].Votes.Missed[0].Count--
+		}, breaks(check.VoteUntold)},
+		{"or says that it cannot count them", func(w *world) {
+			w.loseVotes(5, 0, 3)
+			w.nodes[5].Votes.Missed[0].Count = 0
+		}, nil},
+		{"an exact count is right", func(w *world) {
+			w.loseVotes(5, 0, 3)
+			w.nodes[5].Votes.Missed[0].Exact = true
+		}, nil},
+		{"or too high", func(w *world) {
+			w.loseVotes(5, 0, 3)
+			w.nodes[5].Votes.Missed[0].Exact, w.nodes[5].Votes.Missed[0].Count = true, 4
+		}, breaks(check.VoteMisreported)},
+		{"a vote is marked late within its window", func(w *world) { w.nodes[5].Votes.FalselyLate++ }, breaks(check.VoteMisreported)},
 		{"a lost vote is in no counter", func(w *world) {
 			w.loseVotes(5, 0, 3)
 			w.nodes[5].Counters["drop_vote_never_came"]--

@@ -147,6 +147,8 @@ func (w *world) delay(from uint64, node int, at time.Duration) {
 // loseVotes has a node go without some votes, and count them.
 func (w *world) loseVotes(node, first, end int) {
 	w.nodes[node].AddCounters(map[env.Counter]uint64{"drop_vote_never_came": uint64(end - first)})
+	told := record.Missed{From: w.schedule.Vote(first).At, To: w.schedule.Vote(end - 1).At, Count: end - first}
+	w.nodes[node].Votes.Missed = append(w.nodes[node].Votes.Missed, told)
 	for id := first; id < end; id++ {
 		w.nodes[node].Votes.Got[id/8] &^= 1 << (id % 8)
 	}

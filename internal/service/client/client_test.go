@@ -59,7 +59,7 @@ func TestAReaderThatStallsHoldsUpNeitherVotesNorBlocks(t *testing.T) {
 		const sent = 2000 // of 1 KB: far more than the socket between them holds
 		reading, stop := context.WithCancel(ctx)
 		got := 0
-		err := c.Votes(reading, func() {
+		err := c.Votes(reading, VoteQuery{}, func() {
 			_, err := c.Cast(ctx, larkcast.Ballot{Votes: slices.Repeat([][]byte{make([]byte, larkcast.MaxVoteSize)}, sent)})
 			must(t, err)
 			m.MustPublish([]byte("block"))
@@ -109,10 +109,10 @@ func FuzzVoteEvent(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data, garbage []byte) {
 		var got larkcast.Vote
 		_ = parseVote(garbage, &got) // must not panic
-		want := larkcast.Vote{Voter: sha256.Sum256(data), Data: append([]byte{0}, data...)}
+		want := larkcast.Vote{Voter: sha256.Sum256(data), Data: append([]byte{0}, data...), Time: time.UnixMicro(int64(len(garbage))).UTC(), Late: len(data)%2 == 1}
 		event, _ := json.Marshal(want)
 		err := parseVote(event, &got)
-		if err != nil || got.Voter != want.Voter || !slices.Equal(got.Data, want.Data) {
+		if err != nil || got.Voter != want.Voter || !slices.Equal(got.Data, want.Data) || !got.Time.Equal(want.Time) || got.Late != want.Late {
 			t.Fatalf("%s gave %+v, %v", event, got, err)
 		}
 	})

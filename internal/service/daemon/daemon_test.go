@@ -59,7 +59,7 @@ func TestAServiceFollowsItsNetworkFileAndStopsWithStreamsOpen(t *testing.T) {
 		t.Fatalf("%+v, %v", status, err)
 	}
 
-	if err := node.Votes(ctx, stop, func(larkcast.Vote) {}, nil); !errors.Is(err, client.ErrEnded) {
+	if err := node.Votes(ctx, client.VoteQuery{}, stop, func(larkcast.Vote) {}, nil); !errors.Is(err, client.ErrEnded) {
 		t.Fatal(err)
 	}
 	nodetest.Must(t, <-stopped)

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -117,7 +118,7 @@ func (c *caller) refused(line, body string, status int, code string) object {
 
 var eventSchemas = map[string]string{
 	"start": "StartEvent", "block": "BlockEvent", "sibling": "BlockEvent",
-	"conflict": "ConflictEvent", "gap": "GapEvent", "vote": "VoteEvent", "message": "MessageEvent",
+	"conflict": "ConflictEvent", "gap": "GapEvent", "vote": "VoteEvent", "missed": "MissedVotesEvent", "message": "MessageEvent",
 }
 
 // stream opens an event stream. Each call of the result reads one event, which must have the name.
@@ -196,7 +197,9 @@ func TestEveryOperationOfTheFileWorksAsDescribed(t *testing.T) {
 		next = c.stream("/v1/events/votes")
 		c.call("POST /v1/votes", "aye", 202)
 		vote := next("vote")
-		equal(t, vote, object{"voter": key, "data": "YXll", "id": vote["id"]})
+		equal(t, vote, object{"voter": key, "data": "YXll", "id": vote["id"], "time": vote["time"]})
+		time.Sleep(time.Millisecond)
+		equal(t, c.stream("/v1/events/votes?window=true&max_age=1us")("missed"), object{"count": 1, "exact": true, "cause": "max_age", "from": vote["time"], "to": vote["time"]})
 		proven := c.stream("/v1/events/votes?window=true&signed=true")("vote")
 		equal(t, proven["id"], vote["id"])
 		signed, _ := base64.StdEncoding.DecodeString(proven["signed"].(string))
@@ -299,6 +302,8 @@ func TestBadRequestsAreRefusedAndChangeNothing(t *testing.T) {
 			{"POST /v1/votes?voter=me", "x", 400, "invalid"},
 			{"POST /v1/votes?voter=" + strings.Repeat("ab", 32), "x", 403, "not_listed"},
 			{"GET /v1/events/votes?window=all", "", 400, "invalid"},
+			{"GET /v1/events/votes?max_age=5", "", 400, "invalid"},
+			{"GET /v1/events/votes?max_age=0s", "", 400, "invalid"},
 			{"POST /v1/votes", strings.Repeat("x", 1025), 413, "too_large"},
 			{"POST /v1/votes/batch", `{"votes": ["AQ==", "not base64"]}`, 400, "invalid"},
 			{"POST /v1/votes/batch", `{"vote": ["AQ=="]}`, 400, "invalid"},

@@ -1,0 +1,247 @@
+package votes
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// lastTime is the end of the year 9999, in vote time. A vote that is dropped unverified can claim any time.
+const lastTime = 253402300799_999_999
+
+// Loss is some votes that the node has not delivered, and will not.
+type Loss struct {
+	Kind  LossKind
+	Votes int
+	// From and To bound the times of the votes, both included.
+	From, To uint64
+	// Early says that the votes were signed before the node started.
+	Early bool
+}
+
+// LossKind says how a Loss is known, and so what its count is worth.
+type LossKind uint8
+
+const (
+	// Deferred votes are genuine, and the application gave no verdict in time. The count is exact.
+	Deferred LossKind = iota
+	// Lost votes were shown by peers' counts, or dropped before their signatures were checked. The count is an estimate.
+	Lost
+	// Unknown has no count: no peer has shown what was cast in that time.
+	Unknown
+)
+
+// reporter tells readers of losses. The counters take a vote as lost at the end of the grace, but it may still be queued or owed.
+// So the reporter holds each loss back until its votes can no longer be delivered, and takes off those that are.
+//
+// Invariant: each period of the run is either vouched for by a peer's count, or reported as Unknown.
+type reporter struct {
+	env    *env.Env
+	window *window
+	missed func(Loss) // may be nil
+	held   map[lossKey]heldLoss
+
+	// The periods before swept have been looked at, and those before a sweep's end are once it is due.
+	swept  uint64
+	sweeps []sweep
+	offset int64 // of the wall clock, at the last sweep
+	// Until the period aloneUntil, the node and its private peers were the whole network.
+	aloneUntil uint64
+}
+
+// lossKey names the losses that are reported as one. period is zero for those whose votes cannot come any more.
+type lossKey struct {
+	period uint64
+	kind   LossKind
+	early  bool
+}
+
+// heldLoss is a Loss whose votes are in the slots from first to last.
+type heldLoss struct {
+	Loss
+	first, last uint64
+}
+
+type sweep struct {
+	end uint64
+	due env.Time
+}
+
+func newReporter(w *window, missed func(Loss)) *reporter {
+	return &reporter{env: w.env, window: w, missed: missed, held: map[lossKey]heldLoss{}, swept: periodOf(w.start() >> slotBits)}
+}
+
+func (r *reporter) early(index uint64) bool { return index < r.window.start()>>slotBits }
+
+// lost notes votes of the slots from first to last, which are of one period. The report covers the whole period,
+// since peers' totals do: too high a count in one slot can stand in for a loss in another.
+func (r *reporter) lost(first, last uint64, votes int) {
+	if votes <= 0 {
+		return
+	}
+	period := periodOf(last)
+	s := r.window.census.sheet(period)
+	if s.overReported -= votes; s.overReported < 0 {
+		votes, s.overReported = -s.overReported, 0
+		s.reported += votes
+		loss := Loss{Kind: Lost, Votes: votes, From: timeOfPeriod(period), To: timeOfPeriod(period+1) - 1, Early: r.early(last)}
+		r.hold(period, heldLoss{loss, first, last})
+	}
+}
+
+// gone notes a vote that cannot be delivered any more.
+func (r *reporter) gone(kind LossKind, vote *wire.Vote, early bool) {
+	at := min(vote.Time, lastTime)
+	r.hold(0, heldLoss{Loss: Loss{Kind: kind, Votes: 1, From: at, To: at, Early: early}})
+}
+
+func (r *reporter) hold(period uint64, h heldLoss) {
+	key := lossKey{period, h.Kind, h.Early}
+	if old, found := r.held[key]; found {
+		h.Votes += old.Votes
+		h.From, h.To = min(h.From, old.From), max(h.To, old.To)
+		h.first, h.last = min(h.first, old.first), max(h.last, old.last)
+	}
+	r.held[key] = h
+}
+
+// regained takes a vote off the losses of its period. If those have been reported, it is taken off the next.
+func (r *reporter) regained(vote *wire.Vote) {
+	index := vote.Time >> slotBits
+	s := r.window.census.sheet(periodOf(index))
+	if s.reported == 0 {
+		return
+	}
+	s.reported--
+	for _, early := range [...]bool{r.early(index), false} { // a period's total is not early if the node started in it
+		key := lossKey{periodOf(index), Lost, early}
+		if h := r.held[key]; h.Votes > 0 {
+			h.Votes--
+			r.held[key] = h
+			return
+		}
+	}
+	s.overReported++
+}
+
+// flush reports the losses that are final. No vote of a slot before firstQueued waits for the processor.
+func (r *reporter) flush(firstQueued uint64) {
+	if len(r.held) == 0 {
+		return
+	}
+	firstOwed, endOwed := r.window.owed()
+	var final []Loss
+	maps.DeleteFunc(r.held, func(_ lossKey, h heldLoss) bool {
+		if h.last >= firstQueued || max(h.first, firstOwed) < min(h.last+1, endOwed) {
+			return false
+		}
+		if h.Votes > 0 {
+			final = append(final, h.Loss)
+		}
+		return true
+	})
+	slices.SortFunc(final, func(a, b Loss) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.To, b.To), a.Votes-b.Votes)
+	})
+	for _, loss := range final {
+		r.report(loss)
+	}
+}
+
+func (r *reporter) report(loss Loss) {
+	if r.missed != nil {
+		r.missed(loss)
+	}
+}
+
+// pass notes how the node is spending the present period. No peer has answered it since a time.
+func (r *reporter) pass(answeredAt env.Time, alone bool) {
+	w := r.window
+	now, offset := periodOf(w.now()>>slotBits), w.offset()
+	if alone {
+		r.aloneUntil = now + 1
+		return
+	}
+	s := w.census.sheet(now)
+	s.repassed = s.repassed || s.offset != 0 && s.offset-offset >= clockStep.Microseconds()
+	s.offset = offset
+	if silence := r.env.Now() - answeredAt; silence > Window {
+		for period := max(periodOf(before(w.now(), silence)>>slotBits), r.swept); period <= now && now-period < keptPeriods; period++ {
+			w.census.sheet(period).unheard = true
+		}
+	}
+}
+
+// vouchedFor reports whether a peer's count has shown all that the node lacks of a period.
+func (r *reporter) vouchedFor(period uint64) bool {
+	s := r.window.census.sheets[period]
+	// Peers that have restarted know nothing of a first pass, and can give back the node's own zero as hearsay.
+	return period < r.aloneUntil || s != nil && s.compared && !s.repassed && (s.digest != 0 || !s.unheard)
+}
+
+// sweep reports the periods for which no peer has vouched within a Window. Those before end can now be compared.
+func (r *reporter) sweep(end uint64) {
+	w := r.window
+	if back := r.offset - w.offset(); back >= clockStep.Microseconds() { // peers can no longer be asked about the latest periods
+		r.reportUnknown(periodOf((w.now()+uint64(back))>>slotBits) + 1)
+		first, _ := w.periods()
+		r.swept, r.sweeps = max(end, first), nil
+	}
+	r.offset = w.offset()
+	if end > r.lastEnd() {
+		r.sweeps = append(r.sweeps, sweep{end, r.env.Now() + Window})
+	}
+	for len(r.sweeps) > 0 && r.sweeps[0].due <= r.env.Now() {
+		r.reportUnknown(r.sweeps[0].end)
+		r.sweeps = r.sweeps[1:]
+	}
+}
+
+func (r *reporter) lastEnd() uint64 {
+	if len(r.sweeps) == 0 {
+		return r.swept
+	}
+	return r.sweeps[len(r.sweeps)-1].end
+}
+
+// reportUnknown sweeps the periods before end.
+func (r *reporter) reportUnknown(end uint64) {
+	for r.swept < end {
+		first := r.swept
+		r.swept = max(first, end-min(end, keptPeriods)) // nothing is known of older ones
+		for r.swept < end && !r.vouchedFor(r.swept) {
+			r.swept++
+		}
+		if r.swept > first {
+			r.report(Loss{Kind: Unknown, From: timeOfPeriod(first), To: timeOfPeriod(r.swept) - 1})
+		}
+		r.swept = min(r.swept+1, end)
+	}
+}
+
+// unknownBeforeStart reports that no peer has shown what was cast in some time before the start.
+func (r *reporter) unknownBeforeStart(span time.Duration) {
+	start := r.window.start()
+	r.report(Loss{Kind: Unknown, From: before(start, span), To: start, Early: true})
+}
+
+// vouched cuts a tally for a private peer off at the first recent period for which no peer has vouched to this node.
+// That peer can ask nobody else, and would take a sentry's silence about votes for their absence.
+func (r *reporter) vouched(t *wire.VoteTally) {
+	first, end := r.window.periods()
+	from := t.FirstPeriod - uint64(t.Quiet)
+	for period := max(first, from, end-min(end, pollPeriods)); period < t.FirstPeriod+uint64(len(t.Periods)); period++ {
+		if r.vouchedFor(period) {
+			continue
+		}
+		if period < t.FirstPeriod {
+			t.FirstPeriod, t.Quiet = period, uint8(period-from)
+		}
+		t.Periods, t.Digests = t.Periods[:period-t.FirstPeriod], t.Digests[:period-t.FirstPeriod]
+		return
+	}
+}

@@ -25,6 +25,10 @@ An empty stream whose connection timed out before the stop is not counted either
 
 An empty stream that has just been closed now delays a stop as any other does: by a round trip, by 1 s with a peer of `f7e2ce67`, and by 2 s with a dead one.
 
-## What is left
+## The empty stream whose connection timed out
 
-The empty stream whose connection timed out is still lost in silence. A second reader (a model) added `TestTheLostEndOfAStreamCountsThoughItsConnectionTimedOutBeforeTheStop`, whose case `empty` is expected to fail.
+It stayed lost in silence at first. A second reader (a model) added `TestTheLostEndOfAStreamCountsThoughItsConnectionTimedOutBeforeTheStop`, whose case `empty` failed.
+A peer that has crashed and one that still waits for the end look the same, so the exception above was a guess, and it is gone: an end that nobody has confirmed counts, whatever was written.
+The cost is that a node which has only read gets `ErrUnacknowledged` if a peer died within five minutes of the stop, just before the node closed that stream. A node that had answered got that already.
+
+The second of grace for peers that do not say what they have read went with those peers, and so did following QUIC's acknowledgements.

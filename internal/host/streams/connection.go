@@ -38,9 +38,8 @@ type connection struct {
 	cork    *time.Timer // nil until it first is
 	streams int         // that this end has not closed
 	heard   time.Time   // when a stream was last opened or a keepalive sent, which the peer then also saw
-	// opened counts all its streams, and peerClosed those that the peer says it has closed. Earlier releases do not say.
+	// opened counts all its streams, and peerClosed those that the peer says it has closed.
 	opened, peerClosed uint64
-	peerSays           bool
 	probesOwed         int
 	asks               bool // in its next probe, for one of the peer
 }
@@ -53,7 +52,6 @@ func (h *Host) adopt(conn *quic.Conn, r *remote, service string) *connection {
 	}
 	h.limits.open[conn] = c
 	h.running.Go(func() {
-		c.askUntilTold(probeAfter)
 		c.keepAlive()
 		_ = c.CloseWithError(codeClosed, c.meter.farewell()) // it never fails
 		h.mu.Lock()
@@ -142,25 +140,12 @@ func (c *connection) ask() {
 	c.probeSoon()
 }
 
-// askUntilTold asks at doubling pauses, so that a peer whose first probe was lost is not taken for an earlier release.
-func (c *connection) askUntilTold(pause time.Duration) {
-	time.AfterFunc(pause, func() {
-		c.host.mu.Lock()
-		told := c.peerSays
-		c.host.mu.Unlock()
-		if !told && pause < keepEvery/2 && c.Context().Err() == nil {
-			c.ask()
-			c.askUntilTold(2 * pause)
-		}
-	})
-}
-
 func (c *connection) onProbe(b []byte) {
 	if len(b) >= probeSize && b[0] == 1 {
 		c.meter.onProgress(b[probeSize:])
 		c.host.mu.Lock()
 		defer c.host.mu.Unlock()
-		c.peerSays, c.peerClosed = true, max(c.peerClosed, binary.BigEndian.Uint64(b[1:]))
+		c.peerClosed = max(c.peerClosed, binary.BigEndian.Uint64(b[1:]))
 		if b[asksAt] == 1 {
 			c.probeSoon()
 		}
@@ -168,7 +153,7 @@ func (c *connection) onProbe(b []byte) {
 }
 
 // idle reports whether closing the connection would take no unread bytes from either end. The caller holds the host's mutex.
-func (c *connection) idle() bool { return c.streams == 0 && (!c.peerSays || c.peerClosed >= c.opened) }
+func (c *connection) idle() bool { return c.streams == 0 && c.peerClosed >= c.opened }
 
 // explain is the host's, and notes an error that has ended the whole connection.
 func (c *connection) explain(err error) error {

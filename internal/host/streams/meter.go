@@ -41,9 +41,7 @@ type meter struct {
 	untold   int        // what has been given back since the last probe
 	aborted  []progress // the last maxAborted streams that this end has aborted
 
-	written   map[quic.StreamID]*written
-	unacked   map[quic.StreamID]bool // those of them that an acknowledgement can concern
-	peerTells bool                   // how far it has read. Earlier releases do not.
+	written map[quic.StreamID]*written
 }
 
 // unread is the frames of one stream that the application has yet to read.
@@ -79,7 +77,7 @@ func (u *unread) advance(to int64) (freed int) {
 
 func (h *Host) metered(ctx context.Context) context.Context {
 	return context.WithValue(ctx, meterKey{}, &meter{
-		review: h.reviewMemory, streams: map[quic.StreamID]*unread{}, written: map[quic.StreamID]*written{}, unacked: map[quic.StreamID]bool{},
+		review: h.reviewMemory, streams: map[quic.StreamID]*unread{}, written: map[quic.StreamID]*written{},
 	})
 }
 
@@ -104,11 +102,6 @@ func (m *meter) RecordEvent(event qlogwriter.Event) {
 			case *qlog.StopSendingFrame:
 				if w := m.written[frame.StreamID]; w != nil {
 					w.aborted = m.dialed && frame.ErrorCode != codeClosed
-					w.bytesIn.acked, w.endIn.acked = true, true // nothing is sent again
-				}
-			case *qlog.AckFrame:
-				if e.Header.PacketType == qlog.PacketType1RTT {
-					m.onAck(frame)
 				}
 			}
 		}
@@ -116,8 +109,7 @@ func (m *meter) RecordEvent(event qlogwriter.Event) {
 		for _, f := range e.Frames {
 			if frame, ok := f.Frame.(*qlog.StreamFrame); ok {
 				if w := m.written[frame.StreamID]; w != nil {
-					w.onSent(frame, e.Header.PacketNumber)
-					m.unacked[frame.StreamID] = true
+					w.onSent(frame)
 				}
 			}
 		}
@@ -134,19 +126,6 @@ func (m *meter) RecordEvent(event qlogwriter.Event) {
 	m.mu.Unlock()
 	if due {
 		m.review()
-	}
-}
-
-func (m *meter) onAck(f *qlog.AckFrame) {
-	for id := range m.unacked {
-		w := m.written[id]
-		if w != nil {
-			w.bytesIn.onAck(f)
-			w.endIn.onAck(f)
-		}
-		if w == nil || w.bytesIn.acked && w.endIn.acked {
-			delete(m.unacked, id)
-		}
 	}
 }
 

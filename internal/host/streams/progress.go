@@ -30,8 +30,6 @@ const (
 	// flushWait is how long a node that stops waits for its peers to read, and flushPoll how often it looks.
 	// The node's own readers are away meanwhile, so it leaves most of the votes' window for a restart.
 	flushWait, flushPoll = 2 * time.Second, 5 * time.Millisecond
-	// settleTime is what a stream's last frame gets to arrive, where the peer will not say that it has.
-	settleTime = time.Second
 )
 
 // ErrUnread stands for what Flush counts.
@@ -46,30 +44,16 @@ type written struct {
 	moved   chan struct{} // holds a token when a Write should look again
 	aborted bool          // by the peer. One that closes a stream has taken what it wanted.
 	ended   bool          // the peer has said that it has all, and the end too
-	// For a peer that does not tell: the last packets that had bytes and the end. QUIC sends what is lost again, in a later one.
-	bytesIn, endIn sentPacket
-}
-
-type sentPacket struct {
-	number      qlog.PacketNumber
-	sent, acked bool
 }
 
 // onSent takes a frame that has left.
-func (w *written) onSent(f *qlog.StreamFrame, in qlog.PacketNumber) {
+func (w *written) onSent(f *qlog.StreamFrame) {
 	if end := f.Offset + f.Length; end > w.framed {
 		w.framed = end
 		w.add(f)
 	}
-	if w.sent = time.Now(); f.Length > 0 {
-		w.bytesIn = sentPacket{number: in, sent: true}
-	}
-	if f.Fin {
-		w.endIn = sentPacket{number: in, sent: true}
-	}
+	w.sent = time.Now()
 }
-
-func (p *sentPacket) onAck(f *qlog.AckFrame) { p.acked = p.acked || p.sent && f.AcksPacket(p.number) }
 
 // progress is how far a stream has been read.
 type progress struct {
@@ -132,12 +116,11 @@ func (m *meter) onProgress(b []byte) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.peerTells = true
 	for id, w := range m.written {
 		if offset, listed := read[id]; listed {
 			w.advance(min(offset, w.framed))
 			w.ended = w.ended || offset > w.framed
-		} else if int64(id) < numbers[0] && (!w.aborted || w.size > 0 && !m.lacks(w)) {
+		} else if int64(id) < numbers[0] && (!w.aborted || w.size > 0 && !w.lacksBytes()) {
 			delete(m.written, id)
 		}
 		signal(w.moved)
@@ -168,9 +151,6 @@ func (m *meter) hasRoom(id quic.StreamID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	w := m.written[id]
-	if w != nil && !m.peerTells {
-		w.advance(w.framed)
-	}
 	return w == nil || w.held < streamMemory
 }
 
@@ -238,23 +218,18 @@ func (m *meter) worthWaiting(id quic.StreamID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	w := m.written[id]
-	return w != nil && !w.aborted && !w.ended && (m.peerTells || m.lacks(w) || time.Since(w.sent) < settleTime)
+	return w != nil && !w.aborted && !w.ended
 }
 
-// lacks reports whether the peer lacks bytes of a finished stream, as far as this end can know. The caller holds mu.
-func (m *meter) lacks(w *written) bool {
-	return w.size > greetingSize && (w.framed < w.size || m.peerTells && w.read < w.size || !m.peerTells && !w.bytesIn.acked)
-}
+// lacksBytes reports whether the peer has yet to say that it has read all of a finished stream.
+func (w *written) lacksBytes() bool { return w.size > greetingSize && w.read < w.size }
 
-// lacksEnd is lacks for the stream's end.
-func (m *meter) lacksEnd(w *written) bool {
-	return w.size > 0 && !w.aborted && (m.peerTells && !w.ended || !m.peerTells && !w.endIn.acked)
-}
+// lacksEnd is lacksBytes for the stream's end.
+func (w *written) lacksEnd() bool { return w.size > 0 && !w.aborted && !w.ended }
 
 // unread counts the streams for which Flush answers, and of which the peer lacks bytes or awaits the end.
 func (c *connection) unread() (count int) {
-	cause := context.Cause(c.Context())
-	closed, ok := errors.AsType[*quic.ApplicationError](cause)
+	closed, ok := errors.AsType[*quic.ApplicationError](context.Cause(c.Context()))
 	peerLeft := ok && closed.Remote
 	if peerLeft {
 		c.meter.onFarewell(closed.ErrorMessage)
@@ -262,9 +237,8 @@ func (c *connection) unread() (count int) {
 	c.meter.mu.Lock()
 	defer c.meter.mu.Unlock()
 	for _, w := range c.meter.written {
-		// A node that has only read does not answer for a peer that fell silent earlier.
-		awaitsEnd := c.meter.lacksEnd(w) && !peerLeft && (cause == nil || w.size > greetingSize)
-		if c.pool == "" && (c.meter.lacks(w) || awaitsEnd) && (!w.aborted || time.Since(w.sent) < lingerFor) {
+		awaitsEnd := w.lacksEnd() && !peerLeft
+		if c.pool == "" && (w.lacksBytes() || awaitsEnd) && (!w.aborted || time.Since(w.sent) < lingerFor) {
 			count++
 		}
 	}

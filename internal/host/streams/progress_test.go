@@ -11,7 +11,6 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/meshtest"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 )
 
 // trickle writes small frames until that fails.
@@ -157,23 +156,18 @@ func TestAStreamWhoseReaderHasStoppedCountsAsUnread(t *testing.T) {
 }
 
 func TestANodeThatStopsWaitsForNoWordThatWillNotCome(t *testing.T) {
-	for _, earlierRelease := range []bool{false, true} {
-		pair(t, func(t *testing.T, a, b *node) {
-			near, far := a.connect(t, b, "sink")
-			_, err := near.Write(make([]byte, 10_000))
-			must(t, errors.Join(err, near.Close()))
-			if time.Sleep(3 * time.Second); earlierRelease {
-				asEarlierRelease(b, near)
-			} else {
-				_, err = io.CopyN(io.Discard, far, 10_000) // but not the end
-				must(t, err)
-			}
-			began := time.Now()
-			if unread := a.Flush(); unread > 0 || time.Since(began) > 5*meshtest.OneWay {
-				t.Errorf("Flush gave %d after %v, if it is %v that the peer is old", unread, time.Since(began), earlierRelease)
-			}
-		})
-	}
+	pair(t, func(t *testing.T, a, b *node) {
+		near, far := a.connect(t, b, "sink")
+		_, err := near.Write(make([]byte, 10_000))
+		must(t, errors.Join(err, near.Close()))
+		time.Sleep(3 * time.Second)
+		_, err = io.CopyN(io.Discard, far, 10_000) // but not the end
+		must(t, err)
+		began := time.Now()
+		if unread := a.Flush(); unread > 0 || time.Since(began) > 5*meshtest.OneWay {
+			t.Errorf("Flush gave %d after %v", unread, time.Since(began))
+		}
+	})
 }
 
 func TestAReaderThatHasAllGetsItsEndThoughTheWriterHasStopped(t *testing.T) {
@@ -229,7 +223,7 @@ func TestANodeThatStopsCountsAnAbortOfWhichTheWriterHasNotHeard(t *testing.T) {
 					far.(*Stream).Abort(nil)
 					must(t, near.Close())
 				}
-				time.Sleep(2 * settleTime)
+				time.Sleep(2 * time.Second)
 				began := time.Now()
 				if unread := a.Flush() + b.Flush(); unread != c.unread || time.Since(began) > 5*meshtest.OneWay {
 					t.Errorf("%s, and %d streams later: Flush gave %d after %v", name, later, unread, time.Since(began))
@@ -255,14 +249,13 @@ func TestAStreamThatWasNeverAcceptedCountsAsUnread(t *testing.T) {
 	})
 }
 
-func TestAStopCutsOffNoSlowReaderOfAnEarlierReleaseInSilence(t *testing.T) {
-	knownbug.Expect(t, "Flush counted nothing")
+func TestAStopCutsOffNoSlowReaderThatIsPausedInSilence(t *testing.T) {
 	pair(t, func(t *testing.T, a, b *node) {
 		near, far := a.connect(t, b, "sink")
 		_, err := near.Write(make([]byte, 10_000))
 		must(t, errors.Join(err, near.Close()))
 		time.Sleep(3 * time.Second)
-		asEarlierRelease(b, near)
+		must(t, b.config.Do(func() { b.mesh.Suspend(flushWait) }))
 		unread := a.Flush()
 		must(t, a.Close())
 		time.Sleep(2 * idleLimit)
@@ -270,19 +263,6 @@ func TestAStopCutsOffNoSlowReaderOfAnEarlierReleaseInSilence(t *testing.T) {
 			t.Errorf("Flush counted nothing, and the reader got %v", err)
 		}
 	})
-}
-
-// asEarlierRelease makes a stream's peer one that has not said how far it has read, and will not during a Flush.
-func asEarlierRelease(peer *node, s *Stream) {
-	_ = peer.config.Do(func() { peer.mesh.Suspend(flushWait) })
-	forgetProbes(s)
-}
-
-func forgetProbes(s *Stream) {
-	m := s.connection.meter
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.peerTells = false
 }
 
 func TestAStreamThatIsClosedAfterItsReaderHasLeftCountsOnceUnlessItHasFailed(t *testing.T) {
@@ -341,9 +321,6 @@ func TestANodeThatStopsDeliversTheEndOfAStreamOrCountsIt(t *testing.T) {
 func TestTheLostEndOfAStreamCountsThoughItsConnectionTimedOutBeforeTheStop(t *testing.T) {
 	for name, size := range map[string]int64{"written": 10_000, "empty": 0} {
 		t.Run(name, func(t *testing.T) {
-			if size == 0 {
-				knownbug.Expect(t, "Flush counted nothing")
-			}
 			pair(t, func(t *testing.T, a, b *node) {
 				near, far := a.connect(t, b, "sink")
 				_, err := near.Write(make([]byte, size))
@@ -381,13 +358,12 @@ func TestAReaderThatStopsWithAllBytesIsOwedNoEnd(t *testing.T) {
 	}
 }
 
-func TestWhatNeverReachedAPeerThatDoesNotTellCountsAsUnread(t *testing.T) {
+func TestWhatNeverReachedAPeerCountsAsUnread(t *testing.T) {
 	for _, size := range []int{1000, 0} {
 		pair(t, func(t *testing.T, a, b *node) {
 			near, _ := a.connect(t, b, "sink")
 			time.Sleep(time.Second)
 			b.deaf.Store(true)
-			forgetProbes(near)
 			_, err := near.Write(make([]byte, size))
 			must(t, errors.Join(err, near.Close()))
 			if a.Flush() != 1 {
@@ -415,14 +391,10 @@ func TestAReaderThatStopsSaysHowFarItHasRead(t *testing.T) {
 	}
 }
 
-func TestAPeerWhoseFirstProbeWasLostIsNotTakenForAnEarlierRelease(t *testing.T) {
+func TestAStreamThatHasOnlyArrivedCountsAsUnread(t *testing.T) {
 	pair(t, func(t *testing.T, a, b *node) {
 		near, _ := a.connect(t, b, "sink")
 		time.Sleep(probeAfter / 2)
-		forgetProbes(near)
-		a.mu.Lock()
-		near.connection.peerSays = false
-		a.mu.Unlock()
 		_, err := near.Write(make([]byte, 1000))
 		must(t, errors.Join(err, near.Close()))
 		time.Sleep(time.Second)

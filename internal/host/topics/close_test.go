@@ -131,20 +131,6 @@ func TestASubscriberThatClosesFirstStillGivesItsReceipt(t *testing.T) {
 	})
 }
 
-func TestPostsToAReleaseWithoutReceiptsLeaveTheQueue(t *testing.T) {
-	inWorld(t, func(w *world) {
-		n := w.subscribers(1)[0]
-		old := n.stranger(100)
-		old.send(frame{kind: kindSubscribe})
-		n.post([]byte("taken"))
-		old.await(kindOffer)
-		old.send(frame{kind: kindAnswer, wanted: []bool{true}})
-		if old.await(kindBody); n.Status()[0].Unsent > 0 {
-			w.Error("the post waits for a receipt")
-		}
-	})
-}
-
 func TestATopicAndItsNodeThatCloseTogetherEachWaitAndReport(t *testing.T) {
 	inWorld(t, func(w *world) {
 		for _, nodeFirst := range []bool{true, false} {

@@ -8,7 +8,6 @@ const receiptBytes = maxUnsent / 8
 // receipts is how the ends of a link tell each other how many bodies they have read. What is only written is lost if the link ends.
 type receipts struct {
 	// To the peer:
-	given   bool // the peer has sent one. Earlier releases never do.
 	written uint64
 	posts   map[tag]uint64 // the unsent ones among those bodies, by their numbers from 1
 	// From the peer:
@@ -18,13 +17,11 @@ type receipts struct {
 	untoldBytes int
 }
 
-// noteWritten counts a body that goes to a link's peer. For one that gives no receipts, the write must do.
+// noteWritten counts a body that goes to a link's peer.
 func (t *Topic) noteWritten(l *link, name tag) {
 	r := &l.receipts
 	r.written++
-	if !r.given {
-		t.dequeue(name)
-	} else if _, unsent := t.posts.unsent[name]; unsent {
+	if _, unsent := t.posts.unsent[name]; unsent {
 		r.posts[name] = r.written
 	}
 }
@@ -55,7 +52,6 @@ func (t *Topic) onReceipt(l *link, count uint64) error {
 	if count > l.receipts.written {
 		return errProtocol
 	}
-	l.receipts.given = true
 	for name, number := range l.receipts.posts {
 		if number <= count {
 			t.dequeue(name)

@@ -126,6 +126,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [lean](lean.md) | cutting the processor time and memory of a node |
 | [cpu-roofline](cpu-roofline.md) | what a node and a machine of twenty must spend, and what cold caches add |
 | [large-publish](large-publish.md) | the stages of a large publish, their roofline, and which of them run side by side |
+| [relay-profile](relay-profile.md) | what a relay spends on a byte, its roofline, and what thirteen prototypes gained |
 | [block-path](block-path.md) | what a block costs a node: our own erasure coder, reused memory and fewer wake-ups |
 | [fewer-packets](fewer-packets.md) | joined stripes, rare pings, and fewer announcements and probes |
 | [api](api.md) | timing the interfaces; why a pending publish is 504 |
@@ -204,6 +205,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 
 | patch | commit | page |
 | --- | --- | --- |
+| `data-path/*` | `977975b4` | [relay-profile](relay-profile.md) |
 | `known-transactions-switches` | `94c495d8` | [known-transactions](known-transactions.md) |
 | `drop-covered-branches`, `forget-floating-branches` | `095388f5` | [expired-forks](expired-forks.md) |
 | `renewal-jitter` | `d7bc36f2` | [record-check](record-check.md) |

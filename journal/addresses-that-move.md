@@ -10,7 +10,7 @@ A pin is needed only where the peer chose the address. So a session that the nod
 No packet had the old source afterwards, and the slowest block took 0.10 s.
 
 Not built: sending a silent session's Data from both addresses. It would move the sessions of a host with two addresses at any burst of loss.
-The cost: a session that the peer opened still dies with its route, and is replaced by a dial.
+The cost: a session that the peer opened still dies with its route, and is replaced by a dial. A bootstrap node under a new VPN had each block within 0.7 s.
 
 ## A gateway keeps a stale flow
 
@@ -24,7 +24,8 @@ A validator's retries kept alive the conntrack entry that led to its sentry's ol
 | A second port for that one address | Taken. The validator had each block within 5.9 s, where it had none after 90 s. |
 
 The core only marks a Hello, and `udp.WithDetours` does the rest, so the simulator's bytes and timing are the same. The node's own port keeps calling until the other is answered, and wins whenever it is heard.
-Each try takes a new port, since the last may have become stale too. A detour ends after four minutes, because peers pass on the port that they see. Behind a gateway that remembers for longer, the node then loses that peer for some seconds.
+Each try takes a new port, since the last may have become stale too. A detour ends after four minutes, because peers pass on the port that they see. Behind a gateway with a limit of 120 s, a validator and an ordinary joiner each went back to their own port with no block over 0.12 s and no vote lost.
+Behind one that remembers for longer than the detour, the node then loses that peer for some seconds.
 
 ## A name that hangs
 

@@ -61,6 +61,15 @@ func (n *Node) Consumer(name string) (Consumer, error) {
 	return Consumer{Name: name, Cursor: Cursor(stream.Cursor(acked).String())}, nil
 }
 
+// ConsumerSize returns how many positions a consumer's cursor has, or [ErrNotFound]. Its cost does not grow with them.
+func (n *Node) ConsumerSize(name string) (int, error) {
+	size, found := n.store.Consumers.Size(name)
+	if !found {
+		return 0, translate(consumer.ErrUnknown)
+	}
+	return size, nil
+}
+
 // Consumers returns every consumer, sorted by name.
 func (n *Node) Consumers() []Consumer {
 	all := []Consumer{}

@@ -34,3 +34,8 @@ A fixed factor on the declared length would charge a chunked batch of ten votes 
 ## Cost
 
 A stream from over 50,000 producers that the node does not list is refused until its members are set. Large batches and places get 429 sooner.
+
+## Refused streams of a large consumer
+
+On a busy machine 80 streams of a consumer with 30,000 positions once took 278 MiB, though 79 were refused, one at a time. Each refusal first built the consumer's cursor and all its lineages.
+The collector counts what is allocated during its cycle as live, and a busy machine has long cycles. The node now counts the positions first (`TestARefusedStreamOfALargeConsumerAllocatesLittle`).

@@ -25,3 +25,9 @@ A quiet key's blocks go from 90 minutes of age. Peers prune no sooner.
 `TestAFullNodeMakesRoomFromAQuietKeyAfterALongStop` and `TestAFullNodeMakesRoomFromMoreQuietKeysThanItAsksAboutAtOnce` fail without the fix.
 `TestAFullNodeKeepsAQuietKeysBlocksForItsConsumer` and `TestAFullNodeKeepsAQuietKeysBlocksThatAreInMostPeersWindows` guard what must stay.
 In the tester's case the node is ready after 6 to 7 s, whether the keys are idle, retired or deleted.
+
+## A key over its share, in a store that is not short
+
+Among peers of `f7e2ce67` the node still kept the quiet keys' blocks, and had `producer_over_share`. Outdated blocks went only if the store was short, or their own key was over its share.
+But a key that goes beyond its part must leave an eighth free, which is just where short begins. So the live key stopped before the quiet ones were pressed. Newer peers probably hid that, by backing the key further.
+Once any key has been refused, all outdated blocks now make room. `TestAKeyOverItsShareGetsTheRoomOfAQuietKeysOutdatedBlocks` shows that state in a store. The real run was not repeated, so this cause is inferred.

@@ -16,3 +16,9 @@ Its lease was renewed in place, at the head of the producer's queue. So neither 
 A second tester measured that beside a replay that kept asking for blocks that were gone. Twelve blocks took 22 to 25 s where they took 13, and 108 s behind a sentry where they took 14. With a dead peer too, only one came in 60 s.
 The replay's gap came after 3 s, where it took 35. The fix stays, since the old stall needed no gap and grew with the history.
 In the tester's case the open stream still got up to two earlier blocks, marked `possible`, before the proof came. The known issues list such repeats below a checkpoint.
+
+## Parents are asked for by hash while they queue
+
+Any order of one search at a time makes somebody wait. But a parent has a known hash, and the search that serves reads by hash runs beside the other. A lease that names a hash and is not first in the queue now uses it too.
+It only finds: a gap still takes the full search. A longer turn for the walker was the other option, and would have brought back part of the stall. It was not built.
+`TestAReaderGetsABranchFromBelowACheckpointWhileOtherStreamsSeekWhatIsGone` has a replay and a dead peer. It fails without this, and with it 13 blocks come within 15 s, simulated. Real processes and sentries were not measured again.

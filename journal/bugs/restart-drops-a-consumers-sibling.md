@@ -20,6 +20,8 @@ Such a base already records the first number that a consumer needed. A start now
 In the script of the full node all eight blocks now stay. Its reader gives up after 3 s of silence, and so misses three that are held back. A copy that waits 15 s gets them all.
 
 **Cost.** A second tester saw blocks that a consumer had needed, and that were pruned since, come back at a restart. The next pruning removed them again.
+Only a base that moved had a date, so that held for whatever was pruned below the base, such as blocks that were fetched for a stream. Such a pruning now records its number and time (`TestARestartBringsBackNoBlockThatWasPrunedBelowTheBase`).
+To raise the base's own date would have been shorter, but that date also says which live blocks have reused a number. Blocks that go early, to make room, still come back until the next pruning.
 
 ## Not tried
 

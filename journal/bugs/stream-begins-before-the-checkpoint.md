@@ -29,3 +29,6 @@ That is by reading. One try in virtual time, with restarts after 65 minutes, fou
 ## Cost
 
 A skip in `heads.log` has one more field, which earlier releases ignore. A skip that they wrote lacks it, so a node that is upgraded within an hour of its checkpoint behaves as before. So does one that goes back and is upgraded again, as the second tester showed.
+
+A start now restores the field if the node is still given that checkpoint, and its base is exactly there (`TestAStreamBeginsAtTheCheckpointThoughAnEarlierReleaseHasWrittenItsSkip`).
+Without the setting the folder looks like that of a node which skipped those blocks on its peers' word, and whose readers are owed them.

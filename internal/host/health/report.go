@@ -16,6 +16,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 // Node is what a report is made from.
@@ -32,6 +33,8 @@ type Node struct {
 	Judges      []Judge
 	// Unreached is a waiting stream's position that the node should have come to by now, or nil.
 	Unreached *store.Position
+	// HeldBack is blocks that a waiting stream has long held back, or nil.
+	HeldBack *stream.HeldBack
 	// Drops are those that neither the core nor the driver counts.
 	Drops map[string]uint64
 }

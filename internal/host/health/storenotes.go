@@ -78,6 +78,10 @@ func (n Node) positionNotes(ready bool) (notes []Note) {
 		notes = append(notes, Note{"position_ahead", fmt.Sprintf("A stream waits after block %d of %s, which this node has never seen, "+
 			"and delivers none of that producer's blocks up to it. Its cursor or position may be of another network.", at.Seq, at.Producer)})
 	}
+	if held := n.HeldBack; held != nil && ready {
+		notes = append(notes, Note{"blocks_held_back", fmt.Sprintf("A stream holds back blocks %d to %d of %s. Its reader has passed those numbers, and this node lacks the headers "+
+			"that show whether it took these versions. If the key has forked they may be news: read them by number, and compare their hashes.", held.First, held.Last, held.Producer)})
+	}
 	if astray := n.Store.Stats().Astray; len(astray) > 0 {
 		notes = append(notes, Note{"consumer_astray", fmt.Sprintf("These consumers stand at a block that this node has never seen, perhaps of another network: %s. "+
 			"That releases no more of its producer's blocks. Acknowledge one that the node has delivered, or delete the consumer.", strings.Join(astray, ", "))})

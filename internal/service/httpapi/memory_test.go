@@ -222,6 +222,31 @@ func TestStreamsOfALargeConsumerTakeLittleMemoryBeforeTheyAreRefused(t *testing.
 	})
 }
 
+// The collector counts what is allocated during its cycle as live, so on a busy machine garbage is memory too.
+func TestARefusedStreamOfALargeConsumerAllocatesLittle(t *testing.T) {
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		if status := statusOn(t, begin(request("PUT /v1/consumers/large", placeOf(t, 30_000)))); status != http.StatusOK {
+			t.Fatal(status)
+		}
+		follow := func() int { return statusOn(t, begin(request("GET /v1/events/blocks?consumer=large", ""))) }
+		if status := follow(); status != http.StatusOK {
+			t.Fatal(status)
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for range 79 {
+			if status := follow(); status != http.StatusTooManyRequests {
+				t.Fatal(status)
+			}
+		}
+		runtime.ReadMemStats(&after)
+		if took := (after.TotalAlloc - before.TotalAlloc) >> 20; took > 50 {
+			t.Errorf("79 refusals allocated %d MiB", took)
+		}
+	})
+}
+
 // unreadStreamKiB returns the memory of a stream of votes whose reader has fallen behind.
 func unreadStreamKiB(t *testing.T) int {
 	_, begin := limited(t)

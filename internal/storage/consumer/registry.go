@@ -124,6 +124,16 @@ func (r *Registry) Marks(name string) (marks []position.Mark, found bool) {
 	return acked.Sorted(), found
 }
 
+// Size returns how many Marks a consumer has.
+func (r *Registry) Size(name string) (size int, found bool) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if c := r.Set[name]; c != nil {
+		return len(c.marks), true
+	}
+	return 0, false
+}
+
 // Acknowledged returns the mark from which a consumer goes on with a producer's blocks on this node.
 func (r *Registry) Acknowledged(name string, producer ident.Key) position.Mark {
 	r.mu.RLock()

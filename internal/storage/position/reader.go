@@ -20,6 +20,8 @@ type Reader struct {
 	// The numbers of the lowest and the highest doubtful block, or zero.
 	firstDoubtful, lastDoubtful uint64
 	impatient                   bool
+	// Likewise of the hidden blocks that the reader would want if they were news: those since its start that have not expired.
+	firstHeldBack, lastHeldBack uint64
 
 	serial uint64 // of the store, at the last call of Changed
 	// The reader has taken every block up to doneSeq that was saved by doneSerial, whatever its mark has forgotten.
@@ -43,7 +45,7 @@ func (r *Reader) Changed(saved []uint64, serial uint64) {
 			r.from = 0
 		}
 	}
-	for _, first := range [...]uint64{r.summary.first, r.hidden, r.firstDoubtful} {
+	for _, first := range [...]uint64{r.summary.first, r.hidden, r.firstDoubtful, r.firstHeldBack} {
 		if first != 0 && len(r.history.Between(first, first)) == 0 {
 			r.from = 0 // pruning has outdated it
 		}
@@ -186,6 +188,9 @@ func (r *Reader) Inherit(earlier *Reader) { r.settled = earlier.settled }
 // them, or zeros. Those never come if they have expired, or the reader's branch is lost.
 func (r *Reader) Doubtful() (first, last uint64) { return r.firstDoubtful, r.lastDoubtful }
 
+// HeldBack is Doubtful, but also has the unexpired blocks since the reader's start whose wait has no end.
+func (r *Reader) HeldBack() (first, last uint64) { return r.firstHeldBack, r.lastHeldBack }
+
 // StopWaiting makes the Doubtful blocks owed.
 func (r *Reader) StopWaiting() { r.from, r.view, r.impatient = 0, nil, true }
 
@@ -230,6 +235,7 @@ func (r *Reader) lookNear() bool {
 func (r *Reader) lookAtAll(last uint64, near ...uint64) {
 	r.look(0, last, near...)
 	r.from, r.hidden, r.firstDoubtful, r.lastDoubtful = 0, 0, 0, 0
+	r.firstHeldBack, r.lastHeldBack = 0, 0
 	for i := 0; i < len(r.view.blocks); i++ {
 		b := r.reach(i)
 		if b.doubtful && r.impatient {
@@ -237,6 +243,9 @@ func (r *Reader) lookAtAll(last uint64, near ...uint64) {
 		}
 		if b.hidden && !b.taken {
 			r.hidden = cmp.Or(r.hidden, b.Seq)
+			if b.doubtful || b.Seq > r.began && !b.Expired {
+				r.firstHeldBack, r.lastHeldBack = cmp.Or(r.firstHeldBack, b.Seq), b.Seq
+			}
 			if b.doubtful {
 				r.firstDoubtful, r.lastDoubtful = cmp.Or(r.firstDoubtful, b.Seq), b.Seq
 			}

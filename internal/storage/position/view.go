@@ -362,7 +362,8 @@ func (v *view) bridge(b *branch, lacking name) anchor {
 	between := v.between(next.seq+1, last)
 	for i := range between {
 		held := &between[i]
-		parted := unchecked < held.Seq && held.Seq <= partedTo ||
+		followsAnchor := held.Seq == partedTo && held.Parent != 0 && b.anchorAt(held.Seq-1).fits(held.Parent)
+		parted := unchecked < held.Seq && held.Seq <= partedTo && !followsAnchor ||
 			partedTo > 0 && v.find(held.Seq-1, func(parent *verdict) bool { return parent.parted && held.Follows(parent.Header) }) != nil
 		if held.Folded {
 			parted = v.beforeFold(held.Seq).parted

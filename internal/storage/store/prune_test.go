@@ -288,3 +288,36 @@ func TestYoungBlocksFromBelowTheBaseMakeRoomForThoseThatAStreamNeedsNext(t *test
 		wantEqual(t, "there being room after five", fetch(next, 5*time.Minute) == nil, !skipped)
 	}
 }
+
+// A key that is beyond its part leaves an eighth of the room free, so the store is never short.
+func TestAKeyOverItsShareGetsTheRoomOfAQuietKeysOutdatedBlocks(t *testing.T) {
+	disk, opts := memfs.New(), st.Options()
+	opts.Wall, opts.Limit = time.Unix(1e9, 0), 24<<20
+	open := func() *store.Store {
+		s, err := store.Open(disk, opts)
+		st.Must(t, err)
+		s.SetProducers(6, func(ident.Key) bool { return true })
+		return s
+	}
+	fill := func(s *store.Store, key ident.Key, count uint64) error {
+		for seq := s.Head(key) + 1; seq <= count; seq++ {
+			if err := s.SaveAll([]store.Item{st.Block(key, seq, ident.Hash{}, make([]byte, 100_000))}, time.Second)[0]; err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	s, atPeers := open(), map[ident.Key]store.PeersRange{}
+	for key := range byte(4) {
+		st.Must(t, fill(s, ident.Key{7, key}, 40))
+		atPeers[ident.Key{7, key}] = store.PeersRange{First: 41}
+	}
+	opts.Wall = opts.Wall.Add(200 * time.Minute)
+	s = open()
+	wantErr(t, fill(s, st.Alice, 70), store.ErrShare)
+	st.Must(t, s.Prune(time.Second))
+	wantEqual(t, "the count of keys that peers are asked about", len(s.AwaitingPeers()), len(atPeers))
+	s.SetPeersRanges(atPeers)
+	st.Must(t, s.Prune(time.Second))
+	st.Must(t, fill(s, st.Alice, 70))
+}

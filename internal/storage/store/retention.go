@@ -38,7 +38,7 @@ type retention struct {
 func (r *retention) outdated(h *history) (through uint64) {
 	peers := r.atPeers[h.beforeBase.Producer]
 	start := max(peers.First, peers.Start)
-	if start <= 1 || !r.pressed(h) {
+	if start <= 1 || !r.pressed() {
 		return 0
 	}
 	total := r.index.downtime(env.Never)
@@ -56,13 +56,13 @@ func (r *retention) outdated(h *history) (through uint64) {
 	return through
 }
 
-// pressed reports whether a producer's outdated blocks are to make room.
-func (r *retention) pressed(h *history) bool { return r.space.short() || h.greedy }
+// pressed reports whether outdated blocks are to make room. A key's share depends on what the others hold.
+func (r *retention) pressed() bool { return r.space.short() || r.space.refused }
 
 // awaitsPeers reports whether a producer's oldest block is past retention by the wall clock alone, and would make room if peers agreed.
 func (r *retention) awaitsPeers(h *history, released uint64) bool {
 	i := slices.IndexFunc(h.entries, func(e *entry) bool { return !r.staysAlone(e) })
-	if i < 0 || !r.pressed(h) {
+	if i < 0 || !r.pressed() {
 		return false
 	}
 	e := h.entries[i]
@@ -236,6 +236,8 @@ func (r *retention) dropThrough(h *history, seq uint64, stays func(*entry) bool)
 			h.beforeBase.Hash = ident.Hash{}
 		}
 		r.index.markUnwritten(h)
+	} else if !slices.ContainsFunc(passed, func(e *entry) bool { return stays(e) && !r.young(e) }) {
+		r.index.noteCleared(h, last.Seq)
 	}
 	for _, e := range dropped {
 		r.index.release(h, e)

@@ -45,6 +45,21 @@ func (s *Store) Skips(now env.Time) (skips []Skip) {
 	return skips
 }
 
+// RestoreCheckpoint gives a position to its producer's skip, if that has none and ends there. Earlier releases left it out.
+// The next change of the heads writes that.
+func (s *Store) RestoreCheckpoint(at Position) (restored bool) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.update(func() {
+		h := s.index.of(at.Producer)
+		if restored = at.Seq > 0 && h.beforeBase == at && h.skip.Last == at.Seq && h.skip.Checkpoint == 0; restored {
+			h.skip.Checkpoint = at.Seq
+			s.index.markUnwritten(h)
+		}
+	})
+	return restored
+}
+
 // Checkpoint returns that of a producer's last skip, or zero.
 func (s *Store) Checkpoint(producer ident.Key) uint64 {
 	s.mu.RLock()

@@ -189,6 +189,21 @@ func (q *Leases) WantedVersions() (wanted []Position) {
 	return wanted
 }
 
+// QueuedVersions returns the blocks that are leased by their hashes, and whose holes wait behind another's search.
+// The caller asks for them by hash meanwhile. Only a search for the hole can find them gone.
+func (q *Leases) QueuedVersions() (queued []Position) {
+	q.mu.RLock()
+	defer q.mu.RUnlock()
+	for _, h := range q.index.wanted {
+		for i, l := range h.leases {
+			if i > 0 && l.only != (ident.Hash{}) && len(h.versions(l.seq)) == 0 && l.asker > h.findingOf(l.seq).lastAsker {
+				queued = append(queued, Position{Producer: h.beforeBase.Producer, Seq: l.seq, Hash: l.only})
+			}
+		}
+	}
+	return queued
+}
+
 // SetVersionGone records that no peer supplies a block. That stands for the askers so far, however seldom they ask,
 // or they would have its number fetched again and again.
 func (q *Leases) SetVersionGone(p Position) {

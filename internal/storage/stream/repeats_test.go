@@ -112,3 +112,37 @@ func TestAReaderIsToldOfAnUncontestedSiblingThatExpiredWhileItWasAway(t *testing
 		expect(t, stream.Follow(s, f.Cursor()), "")
 	}
 }
+
+// The node has fetched some blocks again. It has a sibling of the reader's anchor at 16, and the child of that anchor.
+func TestASiblingOfAnAnchorRepeatsNoBlockThatDescendsFromTheAnchor(t *testing.T) {
+	items, sibling := signed(28), signed(16, otherBytes(16, 16))[15]
+	r := readerOf(t, append(slices.Clone(items), sibling))
+	r.resume(storeWith(t, sibling, items[16], items[17])).want(items, 0)
+}
+
+func TestAStreamNamesTheBlocksThatAreHeldBackForGood(t *testing.T) {
+	var now time.Duration
+	items, s := signed(80), storeWith(t)
+	st.Must(t, s.BeginAfter(store.Position{Producer: st.Alice, Seq: 60}))
+	fetch := func(items []store.Item) {
+		for _, item := range items {
+			item.Old = true
+			st.Save(t, s, 0, item)
+		}
+	}
+	expect(t, stream.Follow(s, reached(t, items[:32])), "")
+	fetch(items[32:34])
+	f, waits := stream.Follow(s, reached(t, items)), stream.NewWaits(func() time.Duration { return now }, func() bool { return true })
+	f.ShareWaits(waits)
+	expect(t, f, "")
+	held, _ := f.HeldBack()
+	early := waits.Overdue(held)
+	if now += stream.Patience; held.Range != (store.Range{First: 33, Last: 34}) || early || !waits.Overdue(held) {
+		t.Errorf("it names %v, at once: %v", held, early)
+	}
+	fetch(items[34:])
+	expect(t, f, "")
+	if held, found := f.HeldBack(); found {
+		t.Errorf("with every header it names %v", held)
+	}
+}

@@ -29,7 +29,11 @@ func (n *node) endsInGapOf(sibling *block.Header, left stream.Cursor) bool {
 
 // wantGapAfterAbsence has the last few of some nodes miss a sibling's whole life. They return on new disks, or on their own.
 func wantGapAfterAbsence(t *testing.T, nodes, absent int, seq uint64, wiped bool) {
-	w := newWorld(t, nodes, 1)
+	wantGapAfterAbsenceIn(newWorld(t, nodes, 1), absent, seq, wiped)
+}
+
+func wantGapAfterAbsenceIn(w *world, absent int, seq uint64, wiped bool) {
+	t, nodes := w.t, len(w.nodes)
 	w.history(1, 44, 100)
 	away := w.nodes[nodes-absent:]
 	left := stream.End(away[0].Store)
@@ -66,9 +70,28 @@ func TestAConfirmedSiblingThatOnlyAMinorityHasSavedIsAGap(t *testing.T) {
 	wantGapAfterAbsence(t, 10, 6, 42, false)
 }
 
+func TestASiblingThatTwoTrustedNodesOfAMinorityHaveSavedIsAGap(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10, 1)
+	w.trust(w.nodes[1], w.nodes[2], w.nodes[7], w.nodes[8], w.nodes[9])
+	wantGapAfterAbsenceIn(w, 6, 42, false)
+}
+
 func TestAMinorityMakesNoGapOfABlockThatNeverLeftItsProducer(t *testing.T) {
 	t.Parallel()
+	wantGapByLiars(newWorld(t, 8, 1), 4)
+}
+
+func TestMostContactsAndOneTrustedNodeMakeNoGapOfABlockThatNeverLeftItsProducer(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 8, 1)
+	w.trust(w.nodes[1], w.nodes[5], w.nodes[6])
+	wantGapByLiars(w, 5)
+}
+
+// wantGapByLiars has the nodes from 1 on begin to lie, one after the other. Only the last of them makes a gap.
+func wantGapByLiars(w *world, liars int) {
+	t := w.t
 	producer, n := w.nodes[0], w.nodes[7]
 	w.history(1, 3, 100)
 	w.isolate(0)
@@ -81,12 +104,12 @@ func TestAMinorityMakesNoGapOfABlockThatNeverLeftItsProducer(t *testing.T) {
 	w.spread(other)
 	left := stream.End(n.Store)
 	w.run(untilPruned)
-	for i, liar := range w.nodes[1:5] {
+	for i, liar := range w.nodes[1 : 1+liars] {
 		end := store.ExpiredEnd{Header: lost, Rival: other, Top: 4, Until: 4}
 		liar.Store.LearnExpiredEnd(end, false)
 		liar.Store.AttestExpiredEnd(end.Position(), position.Link{})
 		w.run(20 * time.Minute)
-		if gap := n.endsInGapOf(lost, left); gap != (i == 3) {
+		if gap := n.endsInGapOf(lost, left); gap != (i+1 == liars) {
 			t.Errorf("%d of 7 contacts say that it was saved, and there is a gap: %v", i+1, gap)
 		}
 	}

@@ -325,3 +325,37 @@ In that one only a reader that stores no sibling's position still got blocks. A 
 
 What remains: a node that saw only part of a branch records an end that no reader could foresee. A reader then gets it once more, with its parents, and the position that it stores ends that.
 One that stores no sibling's position has its node seek again on each resume, until the key's next block.
+
+## Inner blocks of a side branch
+
+A node that saw only part of a side branch records an inner block as its end, and a reader that had taken the whole branch got that block again. The position now names inner blocks too, in the places that the list of what it had leaves spare.
+They are the first to be pushed out, so they never cost the list a block that it named before. That was the fault of "the last 16 of forked numbers" above.
+
+| blocks in the branch | inner blocks sought again, before | after | characters of the lineage, which were 137 |
+| --- | --- | --- | --- |
+| 4 | 3 | 0 | 159 |
+| 12 | 11 | 0 | 201 |
+| 20 | 19 | 4 | 223 |
+| 40 | 39 | 24 | 223 |
+
+Those are from a directed test of stores, with a record for each inner block in turn. It moves the bound and does not remove it: a long branch, or a later fork once the list is full, still repeats.
+
+## Records that no header proves
+
+A sibling that comes after its number was pruned contests no header, so peers pass on no record of it, and a node that was away never hears of it (`TestAnUncontestedSiblingThatExpiredOnOtherNodesIsTold`).
+I [let such records count in the digest, and be taken once most contacts had sent them](alternatives/unproven-records-by-majority.patch). Ten simulated nodes, of which six are on the side that has pruned the number:
+
+| nodes of that side that were away | the reader is told, before and after | bytes that an idle node sends in a second, before and after |
+| --- | --- | --- |
+| 1 | no, yes | 77, 81 |
+| 2 | no, no | 77, 545 |
+| 3 | no, no | 77, 487 |
+
+It passes the marked test, which has exactly a majority. With one more node away it tells nothing, and the digests then differ for good. They would also differ with every node of the seventh release. So it is left out.
+A question to trusted nodes at a start would need no digest. That was not tried.
+
+## Trusted nodes attest
+
+A vote of contacts fails both ways: a confirmed sibling that only a minority saved gave no gap, and strangers that are most contacts could force one.
+A node that reaches a listed node now asks only those, and needs two. Two are among a block's confirmations, and one hostile one is not enough.
+The cost: with just one of several in reach, the reader gets only the conflict until another returns. Without a list nothing has changed.

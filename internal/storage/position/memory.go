@@ -101,3 +101,13 @@ func (r *Reader) keepIfEnd(b Block) {
 		r.KeepHad(Position{b.Producer, b.Seq, b.Hash})
 	}
 }
+
+// keepParent has the mark remember the taken parent of a sibling, while there is room to spare. No end names that any more,
+// and a node that has seen only part of the branch may record it as one.
+func (r *Reader) keepParent(b Block) {
+	parent := Position{b.Producer, b.Seq - 1, b.Prev}
+	inFork := b.Seq <= r.Seq && len(r.view.versions(parent.Seq)) > 0 && r.view.contested(parent.Seq)
+	if inFork && r.Handed(parent) && len(r.had) < maxHad && !slices.Contains(r.had, parent.checksum()) {
+		r.had = append(r.had, parent.checksum())
+	}
+}

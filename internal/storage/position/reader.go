@@ -349,6 +349,7 @@ func (r *Reader) link(b Block) *branch {
 		return twin.by
 	}
 	on := r.branchBefore(b)
+	r.keepParent(b)
 	on.extend(b, max(r.Seq, b.Seq))
 	child := r.view.find(b.Seq+1, func(next *verdict) bool {
 		return slices.Contains(r.branches, next.by) && next.by.first == next.Seq && next.Follows(b.Header)

@@ -42,6 +42,11 @@ func TestTheTextOfACursorIsFixedAndURLSafe(t *testing.T) {
 	}
 	// withHalves is withSiblings without the upper halves of its ends, as an earlier release wrote it.
 	const withHalves = "c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwk_uYYfsgAAAAQBW4qx3gQB1kLfoC4IzJQvSq-oP19Ot1RjhGFoGvrn_9qH37zCEh6JyPKEIAgDdR2iB0lA30jmwuZznBcZRA"
+	// withoutInner is withSiblings as the seventh release wrote it, without the inner blocks of its side branch.
+	const withoutInner = "c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwk_uYYfsgAAAAQBW4qx3gQB1kLfoEMIzJQvSq-oP19Ot1RjhGFoGvrn_9qH37zCEh6JyPKEIAgDdR2iB0lA30jmwuZzAAAAAAAAAAAA3QLEPMsau4qwC-n-NOr_0g"
+	if got, want := position.Thin(rewritten(withoutInner), 1+len(position.AppendMarks(nil, rewritten(withHalves)))), rewritten(withHalves); !slices.Equal(got, want) {
+		t.Errorf("cut short, it is %s", stream.Cursor(got))
+	}
 	for text, want := range map[string]stream.Cursor{
 		"c1_____w": nil,
 		"c1AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAB_sAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAATKWm3A":       {position.Old(twoProducers[0].Position)},
@@ -50,8 +55,9 @@ func TestTheTextOfACursorIsFixedAndURLSafe(t *testing.T) {
 		withTrail:    rewritten("c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAhEAAAAAAcIAAAAAgGAgIDYDwFXT9gb"),
 		withRefs:     rewritten("c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwlUuYYfsggJAAAAAgKAgIDYD4CAgAgB4rF2rg"),
 		withCrossing: rewritten("c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwlUuYYfsgUJAwAAAgKAgIDYD4CAgAgB4XK_xQ"),
-		"c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwk_uYYfsgAAAAQBW4qx3gQB1kLfoEMIzJQvSq-oP19Ot1RjhGFoGvrn_9qH37zCEh6JyPKEIAgDdR2iB0lA30jmwuZzAAAAAAAAAAAA3QLEPMsau4qwC-n-NOr_0g": withSiblings,
-		withHalves: position.Thin(withSiblings, 1+len(position.AppendMarks(nil, rewritten(withHalves)))),
+		"c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwk_uYYfsgAAAAQBW4qx3gQB1kLfoE8IzJQvSq-oP19Ot1RjhGFoGvrn_9qH37zCEh6JyPKEIAgDdR2iB0lA30jmwuZzAAAAAAAeSRzkx58-xEUqJcgAAAAA3QLEPMsau4qwC-n--agpDw": withSiblings,
+		withoutInner: rewritten(withoutInner),
+		withHalves:   position.Thin(withSiblings, 1+len(position.AppendMarks(nil, rewritten(withHalves)))),
 	} {
 		got, err := stream.Parse(text)
 		stillWritten := want == nil || strings.HasPrefix(text, "c6")

@@ -40,21 +40,25 @@ func TestAForkBetweenAReadersAnchorsComesInTime(t *testing.T) {
 
 // The node saw the side branch only up to block 4, and the reader took it up to block 6.
 func TestAnExpiredBlockInsideAReadersSideBranchDoesNotComeAgain(t *testing.T) {
+	wantExpiredEndOnce(t, signed(6, otherBytes(3, 6))[2:], 4)
+}
+
+func TestAnExpiredBlockInsideALongSideBranchDoesNotComeAgain(t *testing.T) {
 	knownbug.Expect(t, "1 blocks came again")
-	wantExpiredEndOnce(t, signed(6, otherBytes(3, 6))[2:])
+	wantExpiredEndOnce(t, signed(30, otherBytes(3, 30))[2:], 25)
 }
 
 func TestAnExpiredBlockBesideAReadersSideBranchIsFetched(t *testing.T) {
-	wantExpiredEndOnce(t, signed(6, otherBytes(5, 6))[4:])
+	wantExpiredEndOnce(t, signed(6, otherBytes(5, 6))[4:], 4)
 }
 
-// wantExpiredEndOnce has a reader that took some siblings resume on a node with the record of another block 4, which a peer keeps.
-func wantExpiredEndOnce(t *testing.T, siblings []store.Item) {
-	items, side := signed(100), signed(4, otherBytes(3, 4))
-	side[3].Header.Replaces = true
+// wantExpiredEndOnce has a reader that took some siblings resume on a node with the record of another version of a number, which a peer keeps.
+func wantExpiredEndOnce(t *testing.T, siblings []store.Item, seq uint64) {
+	items, side := signed(100), signed(int(seq), otherBytes(3, seq))
+	side[seq-1].Header.Replaces = true
 	r, s := readerOf(t, slices.Concat(items, siblings)), storeWith(t, items[90:]...)
 	st.Must(t, s.BeginAfter(st.After(items[89])))
-	s.LearnExpiredEnd(store.ExpiredEnd{Header: side[3].Header, Rival: items[3].Header, Top: 4, Until: 4}, false)
+	s.LearnExpiredEnd(store.ExpiredEnd{Header: side[seq-1].Header, Rival: items[seq-1].Header, Top: seq, Until: seq}, false)
 	f := stream.Follow(s, r.place())
 	r.drain(f)
 	for _, hole := range s.Leases.Wanted() {
@@ -63,7 +67,7 @@ func wantExpiredEndOnce(t *testing.T, siblings []store.Item) {
 		st.Save(t, s, 0, fetched)
 	}
 	r.drain(f)
-	r.want(side[3:], 0)
+	r.want(side[seq-1:], 0)
 }
 
 // The node holds the same if the key never forked, and another stream reads slowly from below the checkpoint.

@@ -20,5 +20,5 @@ In the tester's case the open stream still got up to two earlier blocks, marked 
 ## Parents are asked for by hash while they queue
 
 Any order of one search at a time makes somebody wait. But a parent has a known hash, and the search that serves reads by hash runs beside the other. A lease that names a hash and is not first in the queue now uses it too.
-It only finds: a gap still takes the full search. A longer turn for the walker was the other option, and would have brought back part of the stall. It was not built.
+It is left to keys that are still producers, and only finds: a gap still takes the full search. A longer turn for the walker was the other option, and would have brought back part of the stall. It was not built.
 `TestAReaderGetsABranchFromBelowACheckpointWhileOtherStreamsSeekWhatIsGone` has a replay and a dead peer. It fails without this, and with it 13 blocks come within 15 s, simulated. Real processes and sentries were not measured again.

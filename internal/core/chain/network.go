@@ -13,9 +13,17 @@ import (
 // key in no list the node takes nothing more, but still tells peers what it has, so that one which lists it
 // gets those blocks or a gap.
 func (c *Chain) SetNetwork(n *network.Network) {
+	c.node.Trust.SetNetwork(n)
+	c.agreement.SetLists(n)
+	c.relist()
+}
+
+// relist applies the node's lists, with what the trusted nodes have added.
+func (c *Chain) relist() {
+	n := c.agreement.Network()
 	c.keys.Reprice(c.node.Network.Limits, n.Limits)
 	c.limiter.Reprice(c.node.Network.Limits, n.Limits)
-	changed := !sameProducers(c.node.Network, n)
+	changed := !c.node.Network.SameProducers(n)
 	if changed {
 		c.readiness.ListsChanged()
 		keys := keysOf(n)
@@ -25,7 +33,6 @@ func (c *Chain) SetNetwork(n *network.Network) {
 	if c.node.Network = n; changed {
 		c.endings.NoteDepartures(earlier)
 	}
-	c.node.Trust.SetNetwork(n)
 	c.heads.CompareClosed()
 	c.logs.Relist()
 	c.heads.ReportUnlisted()
@@ -68,8 +75,4 @@ func sumOf(keys []ident.Key) (sum uint64) {
 		sum += binary.BigEndian.Uint64(hash[:])
 	}
 	return sum
-}
-
-func sameProducers(a, b *network.Network) bool {
-	return slices.Equal(a.Producers, b.Producers) && slices.Equal(a.Former, b.Former) && slices.Equal(a.Retired, b.Retired)
 }

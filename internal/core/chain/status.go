@@ -39,8 +39,10 @@ type Status struct {
 	Unlisted []ident.Key
 	// Departed has some of the keys that peers have removed and whose blocks they hold, and that this node's lists lack.
 	Departed []ident.Key
-	Declined []intake.Declined
-	Excluded []history.Exclusion
+	// Overruled has some of the node's own producers that most trusted nodes have sealed.
+	Overruled []ident.Key
+	Declined  []intake.Declined
+	Excluded  []history.Exclusion
 	// Capped has a version of some of the numbers whose further versions are left out, confirmed or not.
 	Capped []*block.Header
 	// Proposals has some of the checkpoint's positions at which history does not begin, and Proposed counts them all.
@@ -63,6 +65,7 @@ func (c *Chain) Status() Status {
 	}
 	s.Ready = s.Why == ""
 	s.Excluded, s.Departed, s.Capped = c.endings.Exclusions(), c.heads.DepartedKeys(), c.logs.Capped()
+	s.Overruled = c.agreement.Overruled()
 	s.Proposals, s.Proposed = c.bases.Proposals()
 	for _, l := range c.heads.Claimed() {
 		blocks, bytes := c.backlog(l)

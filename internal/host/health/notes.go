@@ -64,6 +64,7 @@ func producerNotes(s *chain.Status) (notes []Note) {
 	note(s.Lagging, "behind", "The node lacks blocks of %s that most of its peers have held for 10 s.")
 	note(s.Spared, "backlog", "The node did not wait for the large backlog of %s to get ready, and is still fetching it.")
 	note(s.Unlisted, "producer_unlisted", "Peers carry blocks of %s, which this node does not list as a producer, so it gets none of them. Compare its list with theirs.")
+	note(s.Overruled, "producer_sealed", "Most trusted nodes have sealed %s, so this node takes no new block of it, though its own lists have it as a producer.")
 	note(s.Departed, "former_unlisted", "Peers hold blocks of %s, which they have removed as a producer and this node has never listed, so it gets none of them. "+
 		"If that key was a producer of this network, add it to `former` in the network file or the members.")
 	for _, e := range s.Excluded {

@@ -7,6 +7,9 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
+// maxKnots is how many of the highest numbers with forks or replacements BranchEnds looks at. A key can make each of its numbers one.
+const maxKnots = 4096
+
 // BranchEnds returns the highest of a producer's headers that no other header here follows, one for each lineage, and at most so many.
 // The latest header is among them even if its block has expired. A block below a hole is not, since its successor may be the missing one.
 func (s *Store) BranchEnds(producer ident.Key, most int) (ends []*block.Header) {
@@ -19,14 +22,16 @@ func (s *Store) BranchEnds(producer ident.Key, most int) (ends []*block.Header) 
 	add := func(headers, successors []*block.Header) {
 		for _, end := range headers {
 			follows := func(next *block.Header) bool { return next.Seq == end.Seq+1 && next.Follows(end) }
-			same := func(other *block.Header) bool { return other.Seq == end.Seq && other.Lineage() == end.Lineage() }
+			same := func(other *block.Header) bool {
+				return other.Seq == end.Seq && other.Hash == end.Hash && other.Prev == end.Prev && other.Parent == end.Parent
+			}
 			if len(ends) < most && !slices.ContainsFunc(successors, follows) && !slices.ContainsFunc(ends, same) {
 				ends = append(ends, end)
 			}
 		}
 	}
 	add(append(headersOf(h.versions(h.latest.Seq)), h.latest), nil)
-	for _, seq := range slices.Backward(h.knots) {
+	for _, seq := range slices.Backward(h.knots[max(0, len(h.knots)-maxKnots):]) {
 		if len(ends) == most {
 			break
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -8,10 +9,11 @@ import (
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 )
 
 // departures is when each key that has left the producers is sealed. There may be hundreds of thousands, most of them without
-// a block, so a key takes only its first eight bytes. The times are on the store's clock less paused, and above zero.
+// a block, so a key takes only its first eight bytes. The times are on the store's clock less paused, and never zero.
 type departures struct {
 	sealAt map[uint64]time.Duration
 	// unwritten has the entries that the journal lacks, and a zero for each that it is to lose.
@@ -20,6 +22,9 @@ type departures struct {
 	due []time.Duration
 	// paused is how long the node has spent in starts, up to the time pausedTo.
 	paused, pausedTo, writtenPaused time.Duration
+	// agreed is what NoteAgreed was given.
+	agreed          []network.Retired
+	agreedUnwritten bool
 	// kept says that the journal has this table. Earlier releases leave it out of what they write.
 	kept bool
 }
@@ -28,7 +33,8 @@ type departures struct {
 type storedDepartures struct {
 	Paused time.Duration `json:"paused_ns"`
 	// Keys has, for each time, the names of the keys that are sealed then.
-	Keys map[time.Duration][]byte `json:"keys,omitempty"`
+	Keys   map[time.Duration][]byte `json:"keys,omitempty"`
+	Agreed []network.Retired        `json:"agreed,omitzero"` // nil leaves it as it is
 }
 
 func nameOf(key ident.Key) uint64 { return binary.BigEndian.Uint64(key[:]) }
@@ -56,12 +62,19 @@ func (d *departures) enter(name uint64, at time.Duration) {
 	}
 }
 
-// stored returns some entries for the journal, whose clock may not have reached the latest pause yet.
-func (d *departures) stored(entries map[uint64]time.Duration, clock time.Duration) *storedDepartures {
+// stored returns the whole table or what is unwritten, for a journal whose clock may not have reached the latest pause yet.
+func (d *departures) stored(whole bool, clock time.Duration) *storedDepartures {
 	if !d.kept {
 		return nil
 	}
 	s := &storedDepartures{Paused: max(d.writtenPaused, d.paused-max(0, d.pausedTo-clock)), Keys: map[time.Duration][]byte{}}
+	entries := d.unwritten
+	if whole {
+		entries = d.sealAt
+	}
+	if whole || d.agreedUnwritten {
+		s.Agreed = append([]network.Retired{}, d.agreed...)
+	}
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		s.Keys[entries[name]] = binary.BigEndian.AppendUint64(s.Keys[entries[name]], name)
 	}
@@ -71,12 +84,15 @@ func (d *departures) stored(entries map[uint64]time.Duration, clock time.Duratio
 // apply takes what the journal has. Entries that have changed again stay as they are.
 func (d *departures) apply(s *storedDepartures, clock time.Duration) {
 	if s == nil {
-		if len(d.unwritten) == 0 {
+		if len(d.unwritten) == 0 && !d.agreedUnwritten {
 			*d = departures{}
 		}
 		return
 	}
 	d.kept, d.paused, d.writtenPaused = true, max(d.paused, s.Paused), s.Paused
+	if s.Agreed != nil && (!d.agreedUnwritten || slices.Equal(s.Agreed, d.agreed)) {
+		d.agreed, d.agreedUnwritten = s.Agreed, false
+	}
 	for at, names := range s.Keys {
 		for ; len(names) >= 8; names = names[8:] {
 			name := binary.BigEndian.Uint64(names)
@@ -98,7 +114,7 @@ func (s *Store) inheritDepartures() {
 	}
 	for _, h := range s.index.inOrder {
 		if h.removal.Ceiling > 0 {
-			s.departures.set(nameOf(h.removal.Producer), max(1, s.index.noticed(h)+s.index.retention))
+			s.departures.set(nameOf(h.removal.Producer), cmp.Or(s.index.noticed(h)+s.index.retention, -1))
 		}
 	}
 }
@@ -136,6 +152,39 @@ func (s *Store) SealTime(key ident.Key) env.Time {
 	return env.Never
 }
 
+// Departure returns a value that tells one departure of a key from another. No pause changes it.
+func (s *Store) Departure(key ident.Key) time.Duration {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.departures.sealAt[nameOf(key)]
+}
+
+// SealBy brings a key's SealTime forward, if the key has left.
+func (s *Store) SealBy(key ident.Key, by env.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d := &s.departures
+	if at, found := d.sealAt[nameOf(key)]; found && s.epoch+by-d.paused < at {
+		d.set(nameOf(key), cmp.Or(s.epoch+by-d.paused, -1))
+	}
+}
+
+// NoteAgreed takes the entries that most trusted nodes have added to the lists. One with only a key stands for a former key.
+func (s *Store) NoteAgreed(entries []network.Retired) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if d := &s.departures; !slices.Equal(entries, d.agreed) {
+		d.agreed, d.agreedUnwritten, d.kept = entries, true, true
+	}
+}
+
+// Agreed returns what NoteAgreed was last given. Do not change the slice.
+func (s *Store) Agreed() []network.Retired {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.departures.agreed
+}
+
 // PutOffSeals takes a time up to now in which the node could not catch up, and which so does not count.
 func (s *Store) PutOffSeals(by time.Duration, now env.Time) {
 	s.mu.Lock()
@@ -145,12 +194,12 @@ func (s *Store) PutOffSeals(by time.Duration, now env.Time) {
 	}
 }
 
-// DeparturesUnwritten reports whether a crash would lose a change of NoteDeparted, or open a sealed key again.
+// DeparturesUnwritten reports whether a crash would lose a change of the table, or open a sealed key again.
 func (s *Store) DeparturesUnwritten(now env.Time) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	d := &s.departures
-	return len(d.unwritten) > 0 || len(d.due) > 0 && d.due[0] <= s.epoch+now-d.paused
+	return len(d.unwritten) > 0 || d.agreedUnwritten || len(d.due) > 0 && d.due[0] <= s.epoch+now-d.paused
 }
 
 // SyncDepartures ends DeparturesUnwritten.
@@ -174,5 +223,5 @@ func (s *Store) sealsDue() bool {
 func (s *Store) allDepartures() *storedDepartures {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.departures.stored(s.departures.sealAt, s.index.clock)
+	return s.departures.stored(true, s.index.clock)
 }

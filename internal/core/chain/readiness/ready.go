@@ -184,6 +184,9 @@ func (tr *Tracker) WithdrawForce() {
 // Located reports whether peers have told where each producer's history begins.
 func (tr *Tracker) Located() bool { return tr.located }
 
+// StartAgain has a start forget what peers have said, and ask them all again.
+func (tr *Tracker) StartAgain() { tr.BeginStart(tr.start.cause) }
+
 // ListsChanged notes that the lists of producers have.
 func (tr *Tracker) ListsChanged() { tr.listed = tr.node.Now() }
 

@@ -208,7 +208,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `data-path/*` | `977975b4` | [relay-profile](relay-profile.md) |
 | `known-transactions-switches` | `94c495d8` | [known-transactions](known-transactions.md) |
 | `drop-covered-branches`, `forget-floating-branches` | `095388f5` | [expired-forks](expired-forks.md) |
-| `unproven-records-by-majority` | `2169ee79` | [expired-forks](expired-forks.md) |
+| `unproven-records-by-majority` | `2078893b` | [expired-forks](expired-forks.md) |
 | `renewal-jitter` | `d7bc36f2` | [record-check](record-check.md) |
 | `refuse-hints-while-behind` | `beb95bf4` | [streamed-publish](streamed-publish.md) |
 | `path-in-each-shred` | `49d283e` | [striping](striping.md) |

@@ -44,7 +44,7 @@ A position without a hash names no block, so nothing can place it before or afte
 ## Only headers release a block
 
 A full node used to release a doubtful block if a peer showed one higher and younger header of the reader's. That lost the blocks of another branch (`TestAPositionFarAheadOnAYoungerBranchReleasesNothingOnAFullNode`).
-The presumption went, and with it what had been built to narrow it: the witness, the time of each acknowledgement, the minute's wait for a trace, and the partings in the consumers' file. That is about 190 lines.
+The presumption went, and with it what had been built to narrow it: the witness, the time of each acknowledgement, the minute's wait for a trace, and the partings in the consumers' file.
 A prototype, made by models, had only switched it off. Doing just that left a position without a lineage stuck above a hole, since a trace began only at a lineage. It may now begin at the position's hash.
 A trace also ended at the first held parent, though that lay above a hole. The presumption had hidden both.
 The cost: if the headers in between have expired everywhere, the node stays full until the reader takes the held blocks there, or the consumer is deleted.

@@ -8,3 +8,5 @@
 - **Test:** `TestAnOldPositionGetsTheBlocksBesideALostBranch`.
 - **Cost:** a reader that resumes from `92772d5` or earlier gets the retained blocks once more, as siblings with `possible`. Its consumer keeps them until it has. A program that cannot
   recognise repeats gives the lineage `skip` once, and takes the old risk.
+
+The rule has [since been narrowed](../old-positions.md) to keys that show a fork, and the loss is a known issue again where nothing does.

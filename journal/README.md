@@ -46,8 +46,10 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [receipts](receipts.md) † | one version of a number, a producer's own header, and naming a lost block |
 | [guard](guard.md) | a record beside the key, so that it never signs a number twice |
 | [checkpoints](checkpoints.md) | believing a checkpoint only once a header bears it out |
-| [changes-of-producers](changes-of-producers.md) | catching up across changes of the lists |
-| [removed-producers](removed-producers.md) | where a removed producer's history ends |
+| [sealed-keys](sealed-keys.md) | a key that leaves is open and then sealed; the trusted nodes' word on it; four attempts at room |
+| [assumptions-keys](assumptions-keys.md) | keys that leave: runs that need different answers and look the same |
+| [changes-of-producers](changes-of-producers.md) † | catching up across changes of the lists |
+| [removed-producers](removed-producers.md) † | where a removed producer's history ends |
 | [rejected-and-unknown-versions](rejected-and-unknown-versions.md) | passing a rejected block; reading a version beyond the cap |
 | [expired-blocks](expired-blocks.md) | leases for streams below the base: turns, read-ahead and room |
 | [confirmation](confirmation.md) † | telling a small network from a partition; holes and bursts |
@@ -206,6 +208,8 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | patch | commit | page |
 | --- | --- | --- |
 | `data-path/*` | `977975b4` | [relay-profile](relay-profile.md) |
+| `shares-without-peers` | `977975b4` | [sealed-keys](sealed-keys.md) |
+| `room-no-borrowing`, `room-no-majority`, `room-no-late-blocks`, `room-no-pool` | `63145f54` | [sealed-keys](sealed-keys.md) |
 | `known-transactions-switches` | `94c495d8` | [known-transactions](known-transactions.md) |
 | `drop-covered-branches`, `forget-floating-branches` | `095388f5` | [expired-forks](expired-forks.md) |
 | `unproven-records-by-majority` | `2078893b` | [expired-forks](expired-forks.md) |

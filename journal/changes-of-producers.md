@@ -1,5 +1,7 @@
 # Changes of producers
 
+The vote on where a removed key ends was replaced: see [sealed-keys](sealed-keys.md).
+
 ## The problem
 
 Two rounds of fixes to [the shares of the disk](disk-shares.md) and [removed keys](removed-producers.md) each bred new bugs. Testers showed five more, from two mistakes.

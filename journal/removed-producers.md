@@ -1,5 +1,7 @@
 # Where a removed producer's history ends
 
+The vote on where a removed key ends was replaced: see [sealed-keys](sealed-keys.md).
+
 ## The problem
 
 A former producer's history ended where most peers said. So a block that was confirmed on the small side of a partition never crossed it, if the key was

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
@@ -27,7 +28,19 @@ func (c *followCommand) save(ctx context.Context, e httpapi.Event) error {
 	} else if err := keepOtherVersion(path, id.Hash); err != nil {
 		return err
 	}
-	err := durable.ReplaceFrom(path, func(file io.Writer) error { return c.node.Fetch(ctx, id, file) })
+	fetch := func() error {
+		return durable.ReplaceFrom(path, func(file io.Writer) error { return c.node.Fetch(ctx, id, file) })
+	}
+	err := fetch()
+	if e.Kind == larkcast.EventRejected { // the node has only its header, so a new stream would not wait for the body
+		for ; errors.Is(err, larkcast.ErrUnavailable); err = fetch() {
+			time.Sleep(refetchPause)
+		}
+		if errors.Is(err, larkcast.ErrNotFound) {
+			fmt.Fprintf(os.Stderr, "larkcast: not saved: %v\n", err)
+			return nil
+		}
+	}
 	for _, missing := range []error{larkcast.ErrUnavailable, larkcast.ErrNotReady, larkcast.ErrNotFound, larkcast.ErrExpired} {
 		if errors.Is(err, missing) {
 			return errBodyMissing

@@ -141,7 +141,7 @@ func (r *deliveryRun) loseBody() {
 func (r *deliveryRun) expendable(n *node) bool {
 	r.noteCopies(n)
 	onlyHere := func(h *block.Header) bool {
-		return !slices.ContainsFunc(r.nodes, func(other *node) bool { return other != n && other.holds(h) })
+		return !slices.ContainsFunc(r.nodes, func(other *node) bool { return other != n && other.Store.HasBody(h) })
 	}
 	return !slices.ContainsFunc(r.confirmed[r.expiredBlocks:], onlyHere)
 }

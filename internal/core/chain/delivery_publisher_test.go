@@ -160,7 +160,7 @@ func (r *deliveryRun) wantUnusedNumber(call *publishCall) {
 }
 
 func (r *deliveryRun) noteCopies(n *node) {
-	for _, h := range r.held(n) {
+	for _, h := range slices.DeleteFunc(r.held(n), n.Store.Passed) {
 		holders := r.copies[idOf(h)]
 		holders[n.index] = true
 		r.copies[idOf(h)] = holders
@@ -210,7 +210,7 @@ func (r *deliveryRun) wantCopies(of *node, confirmed *block.Header) {
 }
 
 func (r *deliveryRun) hasHeld(n *node, h *block.Header) bool {
-	return r.copies[idOf(h)][n.index] || n.Store.Find(r.key, h.Seq, h.Hash) != nil
+	return r.copies[idOf(h)][n.index] || n.hasBytes(h)
 }
 
 // wantSiblings checks that a confirmation names the other versions that its node has held since before the call, and only real ones.
@@ -231,7 +231,7 @@ func (r *deliveryRun) wantLost(n *node, seq uint64) {
 	for _, other := range r.nodes {
 		for _, h := range r.confirmed[r.expiredBlocks:] {
 			heldFor := r.clock.Now() - r.sites[other.index].saved[idOf(h)]
-			if h.Seq == seq && other.holds(h) && heldFor >= stream.Patience && r.inReach(n, other) {
+			if h.Seq == seq && other.Store.HasBody(h) && heldFor >= stream.Patience && r.inReach(n, other) {
 				r.fail("false loss: node %d calls %s lost, which node %d holds", n.index, describe(h), other.index)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -130,6 +131,7 @@ func (r *deliveryRun) boot(n *node) {
 	n.Saved = func(h *block.Header) { saved[idOf(h)] = cmp.Or(saved[idOf(h)], r.clock.Now()) }
 	if r.sites[n.index].judges {
 		n.Validate = rejectBad
+		n.forbidFalseClaims()
 	}
 	r.sites[n.index].upset = r.clock.Now()
 }
@@ -179,9 +181,38 @@ func (r *deliveryRun) settle(readers []*subscriber) {
 				r.fail("not spread: node %d lacks confirmed block %s", n.index, describe(h))
 			}
 		}
+		for _, h := range r.held(n) {
+			if n.Store.Passed(h) && (h.Label != "bad" || !r.sites[n.index].judges) {
+				r.fail("not spread: node %d has only the header of %s, which it accepts", n.index, describe(h))
+			}
+		}
 	}
+	r.wantRejectedBodies(r.anyJudge())
 	for _, s := range readers {
 		s.wantAll()
+	}
+}
+
+// anyJudge returns a node that has a judge, or nil. It draws nothing.
+func (r *deliveryRun) anyJudge() *node {
+	judges := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return !r.sites[n.index].judges })
+	if len(judges) == 0 {
+		return nil
+	}
+	return judges[len(r.accepted)%len(judges)]
+}
+
+// wantRejectedBodies checks that an application can read every confirmed block that its node has passed by the header.
+func (r *deliveryRun) wantRejectedBodies(n *node) {
+	for _, h := range r.confirmed[r.expiredBlocks:] {
+		for waited := time.Duration(0); n != nil && n.Store.Passed(h) && !n.hasBytes(h); waited += time.Second {
+			var why chain.Absence
+			if n.turn(func() { why = n.Lacking(idOf(h)) }); why != chain.Fetching || waited > inReachFor {
+				r.fail("unreadable: node %d says %d of %s after %v", n.index, why, describe(h), waited)
+			}
+			r.seen["read of a passed block"]++
+			r.pass(time.Second)
+		}
 	}
 }
 
@@ -243,7 +274,7 @@ func (r *deliveryRun) fail(format string, args ...any) {
 	for _, n := range r.nodes {
 		var held []string
 		for _, h := range r.held(n) {
-			held = append(held, describe(h))
+			held = append(held, describe(h)+map[bool]string{true: ",passed"}[n.Store.Passed(h)])
 		}
 		r.t.Logf("node %d, from base %d to top %d, holds %v", n.index, n.Store.Base(r.key), cmp.Or(n.Store.Latest(r.key), new(block.Header)).Seq, held)
 	}

@@ -282,7 +282,11 @@ func (s *subscriber) checkOrder(e *stream.Event) {
 
 func (s *subscriber) checkBlock(e *stream.Event) {
 	r, h := s.run, e.Header
-	if crypto.Sum(e.Body) != h.Hash || !r.bodies[h.Hash] {
+	byHeader := e.Kind == stream.Rejected && e.Body == nil
+	if byHeader {
+		r.seen["passed by its header"]++
+	}
+	if !byHeader && crypto.Sum(e.Body) != h.Hash || !r.bodies[h.Hash] {
 		s.fail("corrupt: %s", describe(h))
 	}
 	rejects := r.sites[s.at.index].judges && h.Label == "bad"

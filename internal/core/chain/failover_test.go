@@ -74,6 +74,9 @@ func TestReplacingTheFirstBlockAfterAHoleAtTheBaseGivesNoFalseConflict(t *testin
 	w.spread(w.confirm(producer.replace(expired.Seq + 1)))
 	var delivered []uint64
 	for _, e := range events(f) {
+		if e.Kind == stream.Rejected && e.Header.Label == "bad" { // the lost block, which the node has passed by its header
+			continue
+		}
 		if e.Kind != stream.Conflict {
 			delivered = append(delivered, e.Seq)
 		} else if e.Seq <= expired.Seq {

@@ -50,6 +50,8 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 		c.receipts.OnConfirm(from, m)
 	case *wire.Receipt:
 		c.keys.OnReceipt(from, m)
+	case *wire.Volunteer:
+		c.keys.OnVolunteer(from, m)
 	case *wire.Objection:
 		c.keys.OnObjection(from, m)
 	case *wire.Record:

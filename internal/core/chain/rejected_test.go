@@ -113,8 +113,16 @@ func TestRejectedBlocksStayWithinTheirKeysShareOfTheDisk(t *testing.T) {
 		w.run(time.Second)
 	}
 	w.run(time.Minute)
-	if held := n.Store.Count(last.Producer); held < 2 || held > 10 {
-		t.Errorf("it holds %d blocks of 1 MiB on a disk of 16", held)
+	all := n.Store.Between(last.Producer, 1, last.Seq)
+	if len(all) != 31 || n.Store.Stats().Bytes > 2<<20 {
+		t.Errorf("it holds %d blocks in %d bytes", len(all), n.Store.Stats().Bytes)
+	}
+	for _, h := range all {
+		n.turn(func() { n.Lacking(idOf(h)) })
+	}
+	w.run(time.Minute)
+	if held := len(slices.DeleteFunc(all, n.Store.Passed)); held < 2 || held > 10 {
+		t.Errorf("it holds %d bodies of 1 MiB on a disk of 16", held)
 	}
 	w.spread(w.nodes[1].publish(1 << 20))
 }

@@ -7,6 +7,10 @@ type Features uint32
 // SaltedPrints says that the node salts the fingerprints in a Digest, a List and their answers with the nonce, if its peer does too.
 const SaltedPrints Features = 1 << 0
 
+// PassedBlocks says that the node knows of blocks that are passed by their headers: it reads Head.Passes, Entry.Passed and
+// List.Bodies, and asks for the bodies that it needs.
+const PassedBlocks Features = 1 << 1
+
 // Abilities is what a node understands. Each side of a handshake sends its own. It grows as a message does.
 type Abilities struct {
 	// Types has bit t%8 of byte t/8 set if the node reads messages of type t.
@@ -30,7 +34,7 @@ func Oldest() Abilities {
 
 // Own returns this release's Abilities.
 func Own() Abilities {
-	a := Abilities{Features: SaltedPrints}
+	a := Abilities{Features: SaltedPrints | PassedBlocks}
 	for t, known := range blank {
 		if known != nil {
 			a.Types[t/8] |= 1 << (t % 8)

@@ -9,7 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
-var sampleRecord = Record{nil, &block.Header{Seq: 7, Size: 100, Beta: 3}, time.Hour, time.Minute, 500, 1<<40 + 9, time.Second, 200, true}
+var sampleRecord = Record{nil, &block.Header{Seq: 7, Size: 100, Beta: 3}, time.Hour, time.Minute, 500, 1<<40 + 9, time.Second, 200, true, false}
 
 func FuzzRecord(f *testing.F) {
 	f.Add(sampleRecord.append(nil)[:recordSize-vfs.SumSize])

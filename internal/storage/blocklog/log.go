@@ -56,8 +56,11 @@ func Among(files map[string]int64) bool { return len(segmentsIn(files)) > 0 }
 // Bytes returns what the segments take.
 func (l *Log) Bytes() int64 { return l.bytes.Load() }
 
-// ReadBody returns nil and no error if it has read other bytes than the body.
+// ReadBody returns nil and no error if it has read other bytes than the body. That of a Passed record is empty.
 func (l *Log) ReadBody(r *Record) ([]byte, error) {
+	if r.Passed {
+		return []byte{}, nil
+	}
 	body, err := l.fs.Read(r.Segment.file(segmentSuffix), r.bodyOffset(), int(r.Header.Size))
 	if err != nil || l.suite.Sum(body) != r.Header.Hash {
 		return nil, err
@@ -133,7 +136,7 @@ func (l *Log) Append(r *Record, body []byte) error {
 // write makes the body a write of its own, so that a disk in memory can keep it by reference.
 func (r *Record) write(f vfs.File, body []byte) error {
 	_, err := f.Write(r.copies())
-	if err == nil {
+	if err == nil && !r.Passed {
 		_, err = f.Write(body)
 	}
 	return err

@@ -144,7 +144,7 @@ func (s *Store) retryAside() {
 			continue
 		}
 		if a.why != absent {
-			read += blocklog.Footprint(a.Header)
+			read += a.Footprint()
 			a.tries++
 			if body, _ := s.log.ReadBody(&a.Record); body == nil {
 				continue

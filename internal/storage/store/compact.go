@@ -93,7 +93,7 @@ func (s *Store) inPlace(e *entry) bool {
 func diskTakes(disk FS, entries []*entry) bool {
 	free, err := disk.Free()
 	for _, e := range entries {
-		free -= blocklog.Footprint(e.Header) + int64(e.Size())
+		free -= e.Footprint() + int64(e.Size())
 	}
 	return err != nil || free >= 0
 }

@@ -18,6 +18,8 @@ func (s *Store) Read(h *block.Header) ([]byte, error) {
 		e := s.lookup(h)
 		if e == nil {
 			return nil, ErrNotFound
+		} else if e.Passed {
+			return nil, ErrPassed
 		}
 		body, err := s.log.ReadBody(&e.Record)
 		if body != nil || err != nil && !vfs.Unreadable(err) {

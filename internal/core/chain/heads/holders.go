@@ -97,8 +97,13 @@ func (tb *Table) PlausibleAge(l *logs.Log, from *peer.Peer, seq uint64, age time
 // stands while its peer answers, however its requests fare.
 func (tb *Table) firstClaimed(l *logs.Log, cl *Claim) uint64 {
 	r, next := cl.Row, max(l.Through+1, tb.First(cl))
-	if held, found := tb.node.Store.RangeFrom(l.Key, next); found && held.First <= next {
-		next = held.Last + 1
+	for ; ; next++ {
+		if held, found := tb.node.Store.RangeFrom(l.Key, next); found && held.First <= next {
+			next = held.Last + 1
+		}
+		if !cl.Passes || !tb.wants.SoughtInVain(l, next, local.GoneAfter) { // the peer has only the header of such a one
+			break
+		}
 	}
 	switch {
 	case !r.HasSay() && (!r.Chosen || tb.node.Now()-r.Peer.Heard > local.FreshFor):

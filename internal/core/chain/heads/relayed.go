@@ -110,6 +110,6 @@ func (tb *Table) serveWord(r trust.Request) {
 		return
 	}
 	reply := &wire.Heads{Nonce: m.Nonce, Ready: tb.readiness.Ready()}
-	tb.addHeads(reply, &m, m.Nonce, trust.MaxPayload, func(*logs.Log) bool { return false })
+	tb.addHeads(reply, &m, new(wire.Own()), m.Nonce, trust.MaxPayload, func(*logs.Log) bool { return false })
 	r.Reply(wire.Marshal(reply))
 }

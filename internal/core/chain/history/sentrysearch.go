@@ -155,7 +155,7 @@ func (gs *Gaps) stillToAsk(s *passedSearch, peers []*peer.Peer) []*peer.Peer {
 // A node that fetches from an archive does so too, since in a wide search only a header is an offer.
 func (gs *Gaps) InterimAnswer(from *peer.Peer, m *wire.List) *wire.Headers {
 	s := gs.passed.byPeer.Get(from)[passedName{m.Producer, m.Nonce}]
-	if s != nil && s.shown != nil && s.offered(gs.node.Now()) && (m.Far || gs.logs.Named(m.Producer) == nil) {
+	if s != nil && s.shown != nil && (!s.shown.Passed || from.Abilities.Has(wire.PassedBlocks)) && s.offered(gs.node.Now()) && (m.Far || gs.logs.Named(m.Producer) == nil) {
 		return &wire.Headers{Producer: m.Producer, Nonce: m.Nonce, Entries: []wire.Entry{*s.shown}}
 	}
 	return &wire.Headers{Producer: m.Producer, Nonce: m.Nonce, Unsure: true}

@@ -97,11 +97,12 @@ func (ws *Wants) OnHave(from *peer.Peer, m *wire.Have) {
 // NoteHolder takes a peer's claim to have saved a block.
 func (ws *Wants) NoteHolder(p *peer.Peer, ref block.Ref, late bool) {
 	now := ws.node.Now()
+	ws.noteBodyHolder(ref, p)
 	if w := ws.byRef[ref]; w != nil {
 		ws.Offer(w, p)
 		return
 	}
-	if ws.node.Store.ByRef(ref) != nil {
+	if ws.node.Store.HeaderByRef(ref) != nil {
 		return
 	}
 	r := ws.announcements.byRef[ref]
@@ -164,7 +165,7 @@ func (ws *Wants) describe(r *announcement, wait time.Duration) *ask.Series {
 // nextAnnouncer returns whom to ask for a header, or forgets the announcement if that has come or is given up.
 func (ws *Wants) nextAnnouncer(r *announcement) (to *peer.Peer, more bool) {
 	inVain := r.asked >= max(2, len(r.announcers)) && ws.node.Now() >= r.heldUntil
-	if !inVain && ws.byRef[r.ref] == nil && ws.node.Store.ByRef(r.ref) == nil {
+	if !inVain && ws.byRef[r.ref] == nil && ws.node.Store.HeaderByRef(r.ref) == nil {
 		r.asked++
 		return r.announcers[(r.asked-1)%len(r.announcers)], true
 	}

@@ -34,6 +34,9 @@ func (ws *Wants) CannotTake(l *logs.Log, ref block.Ref) bool {
 	if w := ws.byRef[ref]; w != nil {
 		return ws.putOff(w) || w.rejected || w.Unserved && !w.Whole()
 	}
+	if h := ws.node.Store.HeaderByRef(ref); h != nil {
+		return ws.node.Store.Passed(h)
+	}
 	return ws.hasRejected(l, ref) || ws.failureOf(l, ref) != nil || ws.limiter.LimitOf(l) != "" ||
 		slices.ContainsFunc(b.unadmitted, func(u unadmitted) bool { return u.ref == ref && ws.refusal(l, &u.header, u.age) != "" })
 }

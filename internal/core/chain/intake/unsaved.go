@@ -20,7 +20,7 @@ const shownTo = 8
 func (sv *Saver) showUnsaved() {
 	now := sv.node.Now()
 	// A header of a closed history would count as a witness that the block is held.
-	waiting := slices.DeleteFunc(slices.Clone(sv.queue), func(w *Want) bool { return w.Log.Closed() })
+	waiting := slices.DeleteFunc(slices.Clone(sv.queue), func(w *Want) bool { return w.Log.Closed() || w.passing })
 	if len(waiting) == 0 {
 		return
 	}

@@ -92,10 +92,12 @@ func (ws *Wants) demote(l *logs.Log, by *peer.Peer, last uint64) {
 
 // Complete implements bulk.Owner.
 func (ws *Wants) Complete(ref block.Ref, body []byte) bool {
-	w := ws.byRef[ref]
-	w.Trace.Complete(ws.node.Now())
-	ws.backdate(w)
-	ws.readiness.CreditBody(w, len(body))
+	w := ws.fetching(ref)
+	if !w.refills {
+		w.Trace.Complete(ws.node.Now())
+		ws.backdate(w)
+		ws.readiness.CreditBody(w, len(body))
+	}
 	if !ws.saver.hasRoom(w, len(body)) {
 		ws.node.Env.Count("blocks_waiting_for_disk")
 		return false
@@ -106,9 +108,12 @@ func (ws *Wants) Complete(ref block.Ref, body []byte) bool {
 
 // Failed drops a header whose body nobody supplied. A later claim brings it back.
 func (ws *Wants) Failed(ref block.Ref, refuted bool) {
-	w := ws.byRef[ref]
+	w := ws.fetching(ref)
 	l, reached := w.Log, w.Arrived()
-	ws.unwant(w)
+	ws.noteUndelivered(w)
+	if ws.unwant(w); w.refills {
+		return
+	}
 	u := ws.failureOf(l, w.Ref)
 	if u != nil {
 		u.credited, u.reached = w.credited, max(u.reached, reached)

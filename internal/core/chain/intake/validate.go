@@ -34,7 +34,9 @@ type validation struct {
 // fetched again after damage keeps the verdict that it was saved with, since streams may have delivered it.
 func (ws *Wants) validate(l *logs.Log, h *block.Header) judge.Verdict {
 	awaited := ws.backlogs.Of(l)
-	if ws.application == nil || ws.node.Store.Judged(h) {
+	if ws.node.Store.PassedBefore(h) {
+		return judge.Reject
+	} else if ws.application == nil || ws.node.Store.Judged(h) {
 		return judge.Accept
 	}
 	verdict := ws.application(h)
@@ -110,9 +112,12 @@ func (ws *Wants) reconsider() {
 		switch {
 		case verdict == judge.Accept, verdict == judge.Reject && (w.asked || ws.needsRejected(w.Header)):
 			w.Trace.Accept(ws.node.Now())
-			ws.node.Bulk.Want(&w.Transfer)
+			if ws.proceed(w); w.passedByPeer {
+				ws.takePassed(w)
+			}
 		case verdict == judge.Reject:
 			ws.node.Env.Count("drop_block_rejected")
+			ws.noteRejectedAge(w.Log, w.Ref, ws.node.Now()-w.Published())
 			ws.unwant(w)
 		case ws.node.Now()-w.Noted > deferFor && !ws.heads.MayBeHeld(w.Log, w.Header.Seq):
 			ws.node.Env.Count("drop_block_unclaimed")
@@ -130,7 +135,7 @@ func (ws *Wants) reconsider() {
 	}
 }
 
-// needsRejected reports whether a block is fetched even if the application rejects it. It is once a later number is
+// needsRejected reports whether a block is taken even if the application rejects it. It is once a later number is
 // held: streams cannot pass it otherwise, and nodes without a judge may have confirmed it.
 func (ws *Wants) needsRejected(h *block.Header) bool {
 	_, laterHeld := ws.node.Store.RangeFrom(h.Producer, h.Seq+1)

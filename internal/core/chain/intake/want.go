@@ -40,8 +40,14 @@ type Want struct {
 	Deferred bool
 	// Pending says that it is Deferred only because the application has yet to answer.
 	Pending bool
-	// rejected says that the application has rejected it, and that it is fetched only so that streams can pass it.
+	// rejected says that the application has rejected it, and that it is taken only so that streams can pass it.
 	rejected bool
+	// passing says that only its header is to be saved. Its body is then empty.
+	passing bool
+	// refills says that it is the fetch of a passed block's body, and so in no backlog.
+	refills bool
+	// passedByPeer says that a peer has listed it without having the body.
+	passedByPeer bool
 	// replaced says that the application has deferred it, and that the node holds its replacement.
 	replaced bool
 	// listers is the peers that have listed it while it was Pending. Its verdict shows whether that was of use.
@@ -69,13 +75,13 @@ func (ws *Wants) Lags(w *Want) bool {
 
 // savable reports whether the age is settled that the block is to be saved with, and its turn has come.
 func (ws *Wants) savable(w *Want) bool {
-	return (w.doubt == nil || w.Noted-w.Born <= minorAge) && !ws.Yields(w)
+	return (w.doubt == nil || w.Noted-w.Born <= minorAge) && !ws.Yields(w) && !ws.contested(w)
 }
 
 // Yields reports whether a rejected block waits for an accepted version of its number that is being served.
 // Streams deliver a number's first version as its block, and that should be the accepted one.
 func (ws *Wants) Yields(w *Want) bool {
-	if !w.rejected {
+	if !w.rejected || w.refills {
 		return false
 	}
 	versions, _ := ws.Between(w.Log, w.Header.Seq, w.Header.Seq)
@@ -83,7 +89,7 @@ func (ws *Wants) Yields(w *Want) bool {
 }
 
 // Late reports whether the block was overdue when the node first heard of it.
-func (w *Want) Late() bool { return w.Noted-w.Born >= local.LateAfter }
+func (w *Want) Late() bool { return w.refills || w.Noted-w.Born >= local.LateAfter }
 
 // Between returns the wants from first to last, and the index after them.
 func (ws *Wants) Between(l *logs.Log, first, last uint64) ([]*Want, int) {
@@ -115,6 +121,10 @@ func (ws *Wants) want(l *logs.Log, h *block.Header, ref block.Ref, age time.Dura
 }
 
 func (ws *Wants) unwant(w *Want) {
+	if w.refills {
+		ws.endRefill(w)
+		return
+	}
 	ws.node.Bulk.Cancel(&w.Transfer)
 	delete(ws.byRef, w.Ref)
 	ws.limiter.Refund(w.Log, w.charged)

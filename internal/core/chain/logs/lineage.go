@@ -62,6 +62,19 @@ func (ls *Set) HoldsDownTo(h *block.Header, first uint64) bool {
 	return h != nil
 }
 
+// Descends reports whether a held block is, or may be, another or one of its predecessors. It is false for a nil descendant.
+func (ls *Set) Descends(h, from *block.Header) bool {
+	if h == nil || h.Seq < from.Seq {
+		return false
+	} else if len(ls.node.Store.Versions(from.Producer, from.Seq)) == 1 && !slices.Contains(ls.node.Store.Unlinked(from.Producer), from.Seq) {
+		return true
+	}
+	for h != nil && h.Seq > from.Seq {
+		h = ls.ancestor(h, from.Seq)
+	}
+	return h == nil || h.Lineage() == from.Lineage()
+}
+
 // Root returns the lowest block to which the held predecessors of a header lead.
 func (ls *Set) Root(h *block.Header) *block.Header {
 	for before := h; before != nil; before = ls.ancestor(h, 0) {

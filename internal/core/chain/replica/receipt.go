@@ -30,7 +30,13 @@ type request struct {
 	inwards  bool // it has been relayed to private peers
 	// awaited has the peers to which it was relayed, and whose receipts have yet to be passed back.
 	awaited []*peer.Peer
+	// volunteered is when this node last offered to fetch passed blocks for it, or zero. It does fetch them until pickedUntil.
+	volunteered, pickedUntil env.Time
+	keptUntil                env.Time // it lasts until then, for a keeper's sake
 }
+
+// open reports whether a request still stands.
+func (a *request) open(now env.Time) bool { return now <= max(a.at+requestFor, a.keptUntil) }
 
 // OnConfirm takes a request for a receipt.
 func (rc *Receipts) OnConfirm(from *peer.Peer, m *wire.Confirm) { rc.take(from, m, nil) }
@@ -138,14 +144,14 @@ func (rc *Receipts) AnswerRequests(l *logs.Log) {
 	open := rc.requests.Of(l)
 	for i := range open.all {
 		a := &open.all[i]
-		a.answered = a.answered || rc.vouch(*a)
+		a.answered = a.answered || rc.vouch(a)
 	}
-	open.all = slices.DeleteFunc(open.all, func(a request) bool { return rc.node.Now()-a.at > requestFor })
+	open.all = slices.DeleteFunc(open.all, func(a request) bool { return !a.open(rc.node.Now()) })
 }
 
 // vouch answers a request if the block and its predecessors are on disk, and reports whether they are.
-func (rc *Receipts) vouch(a request) bool {
-	h := rc.node.Store.ByRef(a.confirm.Block)
+func (rc *Receipts) vouch(a *request) bool {
+	h := rc.node.Store.HeaderByRef(a.confirm.Block)
 	if h == nil {
 		return false
 	}
@@ -160,14 +166,18 @@ func (rc *Receipts) vouch(a request) bool {
 	if seeking {
 		return false
 	}
+	if passed := rc.passedBelow(l, h, a.confirm); len(passed) > 0 {
+		rc.volunteer(l, a, passed)
+		return false
+	}
 	// Reading an old block costs the disk, so the asker pays for it.
 	if age, _ := rc.node.Store.Age(h, rc.node.Now()); age > local.LateAfter && !rc.node.Charge(a.from, local.RequestCost*4) {
 		rc.node.Env.Count("drop_chain_answer_budget")
 		return true
 	}
-	base := max(l.Base, rc.logs.Linked(l, h))
+	base, asked := max(l.Base, rc.logs.Linked(l, h)), *a
 	rc.node.Bulk.Read(h, a.confirm.Block, func(body []byte) {
-		rc.give(a, h, &wire.Receipt{Block: a.confirm.Block, Replica: rc.node.Self, Sample: SampleOf(body, a.confirm.Salt), Base: base, Lost: lost})
+		rc.give(asked, h, &wire.Receipt{Block: asked.confirm.Block, Replica: rc.node.Self, Sample: SampleOf(body, asked.confirm.Salt), Base: base, Lost: lost})
 	})
 	return true
 }
@@ -183,7 +193,7 @@ func (rc *Receipts) holdsBranch(l *logs.Log, h *block.Header, m *wire.Confirm) b
 		}
 	}
 	for _, s := range stretches {
-		last, first := rc.node.Store.ByRef(s.Block), max(from, s.First)
+		last, first := rc.node.Store.HeaderByRef(s.Block), max(from, s.First)
 		switch {
 		case s.Last < from:
 		case first < l.Base && !rc.logs.HoldsDownTo(last, first):
@@ -202,7 +212,7 @@ func (rc *Receipts) seekUnnamed(l *logs.Log, h *block.Header, m *wire.Confirm) (
 	from, named := rc.neededFrom(l, h.Seq, m), m.Linked
 	for _, s := range m.Earlier {
 		if s.First < named {
-			h, named = rc.node.Store.ByRef(s.Block), s.First
+			h, named = rc.node.Store.HeaderByRef(s.Block), s.First
 		}
 	}
 	for _, v := range m.Replaced {
@@ -265,7 +275,7 @@ func (rc *Receipts) PassReceipt(from *peer.Peer, m *wire.Receipt) {
 		m.Place = 0 // its address is a secret, and it cannot change its key unnoticed
 	}
 	rc.relayed = slices.DeleteFunc(rc.relayed, func(l *logs.Log) bool {
-		return !slices.ContainsFunc(rc.requests.Of(l).all, func(a request) bool { return a.confirm.Relay && rc.node.Now()-a.at <= requestFor })
+		return !slices.ContainsFunc(rc.requests.Of(l).all, func(a request) bool { return a.confirm.Relay && a.open(rc.node.Now()) })
 	})
 	for _, l := range rc.relayed {
 		for i := range rc.requests.Of(l).all {

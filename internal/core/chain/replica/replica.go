@@ -4,6 +4,7 @@
 // Invariants:
 //   - A receipt leaves only when the block, and its predecessors from the base that it names, are on disk.
 //     So are those that the producer names below a replaced one, and the unconfirmed ones below the base, unless they have expired.
+//     Of a rejected predecessor that is already confirmed, the header will do.
 //   - A replaced predecessor is left out only if this node, or the relay that asks, has found that it cannot take it.
 //   - A version below all that the producer names is left out only once this node has sought it in vain, and the receipt says so.
 //   - A relay passes each contact's receipt back once for each request.
@@ -14,6 +15,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -27,12 +29,16 @@ type Receipts struct {
 
 	requests logs.Slot[requests]
 	relayed  []*logs.Log // the producers whose Confirms the node has lately passed on
+	// volunteering has the producers for which it has offered to fetch passed blocks since again last ran.
+	volunteering []*logs.Log
+	again        *env.Timer
 }
 
 // NewReceipts returns a Receipts that has been asked for none.
 func NewReceipts(node *local.Node) *Receipts {
 	rc := &Receipts{node: node}
 	node.Trust.Serve(wire.WordReceipt, rc.onSignedRequest)
+	rc.again = node.Env.NewTimer(rc.volunteerAgain)
 	return rc
 }
 
@@ -43,5 +49,6 @@ func (rc *Receipts) Connect(logs *logs.Set, wants *intake.Wants, bases logs.Base
 
 // requests is those about one producer, oldest first.
 type requests struct {
-	all []request
+	all     []request
+	keepers []*keeper
 }

@@ -20,8 +20,8 @@ type Verdict = judge.Verdict
 const (
 	// Accept lets the node relay and deliver it.
 	Accept = judge.Accept
-	// Reject keeps it off this node. A block is fetched after all once an accepted one follows it,
-	// and comes as an [EventRejected].
+	// Reject keeps it off this node. Once an accepted block follows a rejected one, that
+	// comes as an [EventRejected].
 	Reject = judge.Reject
 	// NotYet is Reject for now: the node asks again shortly.
 	NotYet = judge.NotYet

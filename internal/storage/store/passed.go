@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"iter"
+	"math"
 	"slices"
 	"sort"
 
@@ -57,6 +59,19 @@ func (s *Store) PassedBetween(producer ident.Key, first, last uint64, most int) 
 		headers = append(headers, e.Header)
 	}
 	return headers
+}
+
+// PassedFrom yields the passed blocks from a number on, lowest first. It holds no lock meanwhile.
+func (s *Store) PassedFrom(producer ident.Key, seq uint64) iter.Seq[*block.Header] {
+	return func(yield func(*block.Header) bool) {
+		for next := s.PassedBetween(producer, seq, MaxSeq, 1); len(next) > 0; next = s.PassedBetween(producer, next[0].Seq+1, MaxSeq, 1) {
+			for _, h := range s.PassedBetween(producer, next[0].Seq, next[0].Seq, math.MaxInt) {
+				if !yield(h) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // FirstWithoutBody returns the lowest number from first on of which all held versions are passed, or zero.

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -93,13 +94,16 @@ func (ws *Wants) NeedBody(l *logs.Log, h *block.Header) bool {
 }
 
 // NeedForReceipt has the bodies of passed blocks fetched for a peer's Confirm. That peer is the first to be asked for them.
-func (ws *Wants) NeedForReceipt(l *logs.Log, passed []*block.Header, asker *peer.Peer) {
+func (ws *Wants) NeedForReceipt(l *logs.Log, passed iter.Seq[*block.Header], asker *peer.Peer) {
 	s := &ws.backlogs.Of(l).search
-	for _, h := range passed {
-		if ws.bodies.byRef[h.Ref()] == nil && s.source == nil {
-			s.source = asker
+	before, left := len(s.needs), MaxNeeds/2
+	for h := range passed {
+		if left--; ws.need(l, h, peersNeed, maxHops, nil) == nil || left == 0 {
+			break
 		}
-		ws.need(l, h, peersNeed, maxHops, nil)
+	}
+	if len(s.needs) > before {
+		s.source = cmp.Or(s.source, asker)
 	}
 }
 

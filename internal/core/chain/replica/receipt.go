@@ -30,9 +30,10 @@ type request struct {
 	inwards  bool // it has been relayed to private peers
 	// awaited has the peers to which it was relayed, and whose receipts have yet to be passed back.
 	awaited []*peer.Peer
-	// volunteered is when this node last offered to fetch passed blocks for it, or zero. It does fetch them until pickedUntil.
-	volunteered, pickedUntil env.Time
-	keptUntil                env.Time // it lasts until then, for a keeper's sake
+	// volunteerAt is from when this node may offer again to fetch passed blocks for it, and offered says that the last offer is unanswered.
+	volunteerAt env.Time
+	offered     bool
+	keptUntil   env.Time // it lasts until then, for a keeper's sake
 }
 
 // open reports whether a request still stands.
@@ -166,8 +167,7 @@ func (rc *Receipts) vouch(a *request) bool {
 	if seeking {
 		return false
 	}
-	if passed := rc.passedBelow(l, h, a.confirm); len(passed) > 0 {
-		rc.volunteer(l, a, passed)
+	if rc.lacksBodies(l, h, a) {
 		return false
 	}
 	// Reading an old block costs the disk, so the asker pays for it.

@@ -1,10 +1,10 @@
 package replica
 
 import (
+	"iter"
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
@@ -33,40 +33,57 @@ type keeper struct {
 	since, advanced, heard env.Time
 }
 
-// passedBelow returns the lowest passed blocks whose bodies a request needs: its own, and its unconfirmed predecessors that are
-// not replaced. The others had their replicas when they were confirmed. If they counted, each node would in time save them.
-func (rc *Receipts) passedBelow(l *logs.Log, h *block.Header, m *wire.Confirm) []*block.Header {
+// passedBelow yields the passed blocks whose bodies a request needs, lowest first: its own, and its unconfirmed predecessors that are
+// not replaced. The others got their replicas when they were confirmed. If they counted, each node would in time save them.
+func (rc *Receipts) passedBelow(l *logs.Log, h *block.Header, m *wire.Confirm) iter.Seq[*block.Header] {
 	first := h.Seq
 	if m.Pending != 0 {
 		first = min(first, max(m.Pending, rc.neededFrom(l, h.Seq, m)))
 	}
-	return slices.DeleteFunc(rc.node.Store.PassedBetween(l.Key, first, h.Seq, intake.MaxNeeds/2), func(b *block.Header) bool {
+	needed := func(b *block.Header) bool {
 		named := func(s wire.Stretch) bool {
 			return s.First <= b.Seq && b.Seq <= s.Last && rc.logs.Descends(rc.node.Store.HeaderByRef(s.Block), b)
 		}
-		replaced := rc.logs.Replaced(b) || slices.Contains(m.Replaced, wire.Version{Block: b.Ref(), Seq: b.Seq})
-		return !(rc.logs.Descends(h, b) && (b.Seq >= m.Linked || !replaced) || slices.ContainsFunc(m.Earlier, named))
-	})
+		replaced := func(v wire.Version) bool { return v.Seq == b.Seq && v.Block == b.Ref() }
+		unreplaced := b.Seq >= m.Linked || !rc.logs.Replaced(b) && !slices.ContainsFunc(m.Replaced, replaced)
+		return unreplaced && rc.logs.Descends(h, b) || slices.ContainsFunc(m.Earlier, named)
+	}
+	return func(yield func(*block.Header) bool) {
+		for b := range rc.node.Store.PassedFrom(l.Key, first) {
+			if b.Seq > h.Seq || needed(b) && !yield(b) {
+				return
+			}
+		}
+	}
 }
 
-// volunteer offers to fetch the bodies that a request needs, and fetches them once this node is picked.
-// An asker of an earlier release picks nobody, and is owed them. A trusted node needs no pick if no block is confirmed without its kind.
-func (rc *Receipts) volunteer(l *logs.Log, a *request, passed []*block.Header) {
-	indispensable := rc.node.Trust.SelfListed() && (rc.node.Network.TrustedConfirmations || a.signed != nil)
-	now, picks := rc.node.Now(), a.from.Abilities.Reads(wire.TypeVolunteer) && !indispensable
+// lacksBodies reports whether a request needs bodies of passed blocks. The node then offers to fetch them, and does once it is picked.
+// An asker of an earlier release picks nobody, and is owed them. Nor does a trusted node wait, if no block is confirmed without its kind.
+func (rc *Receipts) lacksBodies(l *logs.Log, h *block.Header, a *request) bool {
+	now, passed := rc.node.Now(), rc.passedBelow(l, h, a.confirm)
+	var first uint64
+	for b := range passed {
+		first = b.Seq
+		break
+	}
+	if first == 0 {
+		return false
+	}
 	if !slices.Contains(rc.volunteering, l) {
 		rc.volunteering = append(rc.volunteering, l)
 	}
-	rc.again.Within(local.TickEvery)
-	if !picks || now < a.pickedUntil {
+	if rc.again.Within(local.TickEvery); now < a.volunteerAt {
+		return true
+	}
+	a.volunteerAt = now + local.TickEvery/2
+	indispensable := rc.node.Trust.SelfListed() && (rc.node.Network.TrustedConfirmations || a.signed != nil)
+	if indispensable || !a.from.Abilities.Reads(wire.TypeVolunteer) {
 		rc.wants.NeedForReceipt(l, passed, a.from)
+	} else {
+		a.offered = true
+		rc.node.Uplink.Send(a.from, wire.Control, &wire.Volunteer{Producer: l.Name, Block: a.confirm.Block, First: first, Fetched: rc.wants.FetchedOfPassed(l)})
 	}
-	if picks && (a.volunteered == 0 || now-a.volunteered >= local.TickEvery/2) {
-		a.volunteered = now
-		rc.node.Uplink.Send(a.from, wire.Control, &wire.Volunteer{
-			Producer: l.Name, Block: a.confirm.Block, First: passed[0].Seq, Fetched: rc.wants.FetchedOfPassed(l),
-		})
-	}
+	return true
 }
 
 func (rc *Receipts) volunteerAgain() {
@@ -86,9 +103,11 @@ func (rc *Receipts) OnVolunteer(from *peer.Peer, m *wire.Volunteer) {
 	for i := range rc.requests.Of(l).all {
 		switch a := &rc.requests.Of(l).all[i]; {
 		case a.confirm.Block != m.Block:
-		case m.Picked && a.from == from && a.volunteered != 0:
-			a.pickedUntil, a.keptUntil = now+local.FreshFor, max(a.keptUntil, now+local.FreshFor)
-			a.answered = a.answered || rc.vouch(a)
+		case m.Picked && a.from == from && a.offered:
+			a.offered, a.keptUntil = false, max(a.keptUntil, now+local.FreshFor)
+			if h := rc.node.Store.HeaderByRef(m.Block); h != nil {
+				rc.wants.NeedForReceipt(l, rc.passedBelow(l, h, a.confirm), from)
+			}
 			return
 		case !m.Picked && a.open(now) && slices.Contains(a.awaited, from):
 			enough := rc.node.Network.Confirmations + SpareKeepers
@@ -127,10 +146,14 @@ func (rc *Receipts) Pick(l *logs.Log, from *peer.Peer, m *wire.Volunteer, enough
 	if now-own.advanced >= local.ServiceWindow && others>>((now-began)/keepersDouble) >= enough {
 		return false
 	}
-	rc.node.Env.Log.Info("DBG pick", "peer", from.Addr, "first", m.First, "others", others, "enough", enough, "known", known, "n", len(open.keepers))
 	if !known {
 		own.advanced, open.keepers = now, env.AppendLatest(open.keepers, MaxRequests, own)
 	}
 	rc.node.Answer(from, &wire.Volunteer{Producer: m.Producer, Block: m.Block, Picked: true})
 	return true
+}
+
+// AwaitsKeepers reports whether a replica that this node has picked is getting on with its fetch.
+func (rc *Receipts) AwaitsKeepers(l *logs.Log) bool {
+	return l != nil && slices.ContainsFunc(rc.requests.Of(l).keepers, func(k *keeper) bool { return rc.node.Now()-k.advanced < local.ServiceWindow })
 }

@@ -33,8 +33,9 @@ func (c *followCommand) save(ctx context.Context, e httpapi.Event) error {
 	}
 	err := fetch()
 	if e.Kind == larkcast.EventRejected { // the node has only its header, so a new stream would not wait for the body
-		for ; errors.Is(err, larkcast.ErrUnavailable); err = fetch() {
-			time.Sleep(refetchPause)
+		for pause := refetchPause / 8; errors.Is(err, larkcast.ErrUnavailable); pause = min(2*pause, refetchPause) {
+			time.Sleep(pause)
+			err = fetch()
 		}
 		if errors.Is(err, larkcast.ErrNotFound) {
 			fmt.Fprintf(os.Stderr, "larkcast: not saved: %v\n", err)

@@ -311,6 +311,48 @@ func TestAStreamBelowItsBaseGetsBlocksThatItsContactsHavePassed(t *testing.T) {
 	}
 }
 
+func TestAStreamBelowItsBasePassesALongRunThoughNoLaterBlockIsHeld(t *testing.T) {
+	t.Parallel()
+	w, bad, idle := passedWorld(t, 8, 200)
+	n := idle[0]
+	n.checkpoint = stream.End(n.Store).Positions()
+	n.restart(memfs.New())
+	n.Validate = rejectBad
+	w.ready(n)
+	f, got := stream.Follow(n.Store, nil), 0
+	w.until(30*time.Second, "the stream has every number", func() bool {
+		got += len(events(f))
+		return got == len(bad)+1
+	})
+	n.wantRejected(true, bad...)
+}
+
+func TestAProducerBehindNATHasFewNodesSaveItsRejectedBlocks(t *testing.T) {
+	t.Parallel()
+	w, producer := rejectingWorld(t, 16)
+	producer.nat, producer.up = true, 2.5e6
+	bad := producer.publishBadRun(4, 2<<20)
+	good := producer.submit(chain.Request{Body: w.body(100)})
+	w.until(time.Minute, "the block is confirmed", func() bool { return good.Confirmed })
+	if w.run(time.Minute); len(w.keepersOf(bad)) > w.network.Confirmations+1 {
+		t.Errorf("%d nodes have saved rejected bodies", len(w.keepersOf(bad)))
+	}
+}
+
+func TestTrustedNodesSaveTheRejectedBlocksBelowOneThatTheyConfirm(t *testing.T) {
+	t.Parallel()
+	w, producer := rejectingWorld(t, 16)
+	w.trust(w.nodes[13:]...)
+	bad := producer.publishBadRun(4, 1<<20)
+	producer.publish(100)
+	if whole := slices.DeleteFunc(slices.Clone(w.nodes[13:]), func(n *node) bool { return !n.hasBodies(bad) }); len(whole) < 2 {
+		t.Errorf("%d trusted nodes have the bodies", len(whole))
+	}
+	if w.run(time.Minute); len(w.keepersOf(bad)) > 5 {
+		t.Errorf("%d nodes have saved rejected bodies", len(w.keepersOf(bad)))
+	}
+}
+
 func TestAValidatorsBlockAboveRejectedOnesIsConfirmedThroughItsSentry(t *testing.T) {
 	t.Parallel()
 	w := idleWorld(t, 16, 1)

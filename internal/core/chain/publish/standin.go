@@ -48,7 +48,9 @@ func (ks *Keys) chase(p *publisher, b *pending) {
 		b.round = nil // it has found enough, who count in the next
 	}
 	ks.requestReceipts(p, b)
-	if short && b.round == nil && !b.outOfSamples && !b.confirm.Relay && !ks.node.Table.Reachable() && ks.node.Now()-b.since >= lastChase {
+	// While keepers fetch, the receipts are late for that cause, and each relay would pick as many more.
+	late := ks.node.Now()-b.since >= lastChase && !ks.receipts.AwaitsKeepers(ks.logs.Of(p.Key))
+	if short && b.round == nil && !b.outOfSamples && !b.confirm.Relay && !ks.node.Table.Reachable() && late {
 		ks.beginRound(p, b)
 	}
 }

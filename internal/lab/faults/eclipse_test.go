@@ -17,10 +17,10 @@ import (
 )
 
 // From the start of measuring, all nodes but four of the five listed ones answer only the victim's pings and lookups, and get nothing
-// else from it. The four push it nothing, as if they were far from it. It produces and votes too.
+// else from it. It and the listed nodes are not in each other's tables, as in a large network. It produces and votes too.
 func TestAnEclipsedNodeStaysInTouchThroughItsTrustedNodes(t *testing.T) {
 	t.Parallel()
-	s := reference(30, 20*time.Second)
+	s := reference(30, 30*time.Second)
 	s.Trusted, s.Blocks.Size, s.Blocks.Producers = 5, scenario.Sizes{Min: 100_000, Max: 100_000}, 2
 	s.Votes.Rate, s.Votes.Voters = 40, 1
 	p := must(plan.New(s))
@@ -42,17 +42,40 @@ func TestAnEclipsedNodeStaysInTouchThroughItsTrustedNodes(t *testing.T) {
 		} else if to.Key != p.Nodes[victim].Key {
 			return m
 		}
-		family := m.Type().Family()
-		pushed := family == wire.FamilySpread || slices.Contains([]wire.Type{wire.TypeHave, wire.TypeVoteHandoff, wire.TypeVoteExpress}, m.Type())
-		if eclipsed && family != wire.FamilyOverlay && family != wire.FamilyLink && (!honest[other] || pushed) {
+		if family := m.Type().Family(); eclipsed && !honest[other] && family != wire.FamilyOverlay && family != wire.FamilyLink {
 			return nil
+		}
+		if p.Nodes[other].Trusted {
+			return outOfTables(m)
 		}
 		return m
 	})
+	trial.Options.Inspect = func(n *sim.Node) {
+		listed := func(c *peer.Peer) bool { return n.Core().Chain.Network().IsTrusted(c.Key) }
+		if n.Index() == victim && slices.ContainsFunc(n.Core().Overlay.Within(ident.Subtree{}), listed) {
+			t.Error("a listed node is one of the victim's contacts")
+		}
+	}
 	o := run(t, trial)
+	t.Logf("blocks: p99 %.2f s; votes: %+v", o.Latency.P99, o.Votes)
 	if keeps(t, o, check.Promises); o.Votes.Lost > 0 || o.Publishes.Confirmed < len(slices.DeleteFunc(p.Slots, func(s plan.Slot) bool { return !s.Measured() })) {
 		t.Errorf("votes: %+v, publishes: %+v", o.Votes, o.Publishes)
 	}
+}
+
+// outOfTables changes a message's claims so that its receiver does not make the sender a contact.
+func outOfTables(m wire.Message) wire.Message {
+	switch m := m.(type) {
+	case *wire.Ping:
+		m = new(*m)
+		m.Claims.Flags |= wire.Private
+		return m
+	case *wire.Pong:
+		m = new(*m)
+		m.Claims.Flags |= wire.Private
+		return m
+	}
+	return m
 }
 
 // Every node keeps a session with both listed nodes. With -huge each has 4,000 callers, as each of five has among 10,000 nodes.

@@ -122,14 +122,14 @@ func (tr *Tracker) WatchReadiness() {
 	}
 }
 
-// noteTouch notes that a contact has been heard lately. In a start any peer that it asks will do, since
+// noteTouch notes that a contact or a trusted node has been heard lately. In a start any peer that it asks will do, since
 // those that make its quorum may not be contacts yet.
 func (tr *Tracker) noteTouch() {
 	now := tr.node.Now()
 	lately := func(p *peer.Peer) bool {
 		return now-p.Heard < 2*local.TickEvery && tr.heads.StandsForNetwork(p)
 	}
-	contacts := tr.node.Contacts()
+	contacts := tr.node.ContactsAndKept()
 	if i := slices.IndexFunc(contacts, lately); i >= 0 {
 		tr.inTouch = contacts[i].Heard
 		return

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"crypto/sha256"
+	"errors"
 	"net/netip"
 	"slices"
 	"time"
@@ -154,11 +155,9 @@ func (o *Overlay) dialTrusted(t *trustedNode) {
 				o.enterThrough(contactOf(&found.Peer))
 			}
 		} else {
-			if err == nil && !t.impostor {
-				o.env.Log.Warn("a trusted node's address answers with another key", "address", addr, "listed", t.Key, "found", found.Key)
-			}
 			t.dials++
-			t.pause, t.failed, t.impostor = trustedBackoff.Next(t.pause), o.env.Now(), err == nil
+			t.pause, t.failed = trustedBackoff.Next(t.pause), o.env.Now()
+			t.impostor = err == nil || errors.Is(err, session.ErrSelf) // as on a listed node that has lost its key
 			t.next = t.failed + around(o.env, t.pause)
 		}
 		o.keepTrusted()

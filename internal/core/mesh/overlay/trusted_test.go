@@ -113,6 +113,17 @@ func TestAnotherKeyAtATrustedAddressIsNotTrusted(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsListedUnderAnotherKeyFindsOut(t *testing.T) {
+	t.Parallel()
+	n := settledNet(t, 3)
+	node, list := n.nodes[0], listing(n.add(false))
+	list[0].Addrs[0] = node.addr
+	node.trust(list)
+	if n.run(5 * time.Second); node.Status().Trusted[0].State != TrustedWrongKey {
+		t.Errorf("the status is %+v", node.Status().Trusted)
+	}
+}
+
 func TestANodeJoinsThroughItsOperatorsOwnPeerAlone(t *testing.T) {
 	t.Parallel()
 	n := settledNet(t, 20)

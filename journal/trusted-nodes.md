@@ -41,6 +41,9 @@ Simulated, 400 nodes of the reference network, ten blocks, one seed each. The li
 
 Each caller sends a trusted node a third of a Digest and half a vote poll a second. With 4,000 callers that is about 3,300 answers a second.
 
+`TestTrustedNodesServeTheirCallersThroughAFlood` with `-huge` simulates that, once: 4,000 nodes keep both of two listed nodes, 1,000 more join within a second, and ten ask for 400 signatures a second.
+Each listed node ended with 5,009 callers in 10 MB. No session was lost, every block was confirmed, and the p95 of their 20 KB was 0.28 s. Its addresses are private, so the places for each subnet are tested only in `overlay`, against 24,000 keys.
+
 ## On real processes
 
 Twelve nodes in a network namespace, driven through HTTP and the file, with blocks of 300 KB, once each. Five are listed. One of those and three contacts run a build that saves and vouches, but passes on no block or vote. A firewall keeps the victim from the other honest nodes.

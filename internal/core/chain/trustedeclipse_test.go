@@ -136,26 +136,6 @@ func TestAPartyWithAllContactsMakesNoNodeReadyEarlyOrSkipABlock(t *testing.T) {
 	}
 }
 
-func TestACrowdThatTakesEveryRequestMakesNoNodeReadyEarly(t *testing.T) {
-	t.Parallel()
-	for name, lie := range map[string]alteration{"no headers": dropping(wire.TypeHeaders), "no bodies": mute} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			e := newEclipse(t, 36, 0, 20_000)
-			// The party's nodes look far better to fetch from.
-			e.clock.After(2500*time.Millisecond, func() {
-				for _, n := range e.honest {
-					p := e.victim.meet(n)
-					p.UpKbit = 300
-				}
-			})
-			if e.restartAmongLiars(nil, lie); !e.victim.holds(e.blocks...) {
-				t.Fatalf("it is ready with %d of 12 blocks", e.victim.Store.Count(e.nodes[0].key))
-			}
-		})
-	}
-}
-
 func TestABasePassesNoBlockThatATrustedNodeHolds(t *testing.T) {
 	t.Parallel()
 	e := newEclipse(t, 9, 0, 100)
@@ -360,5 +340,71 @@ func TestAPartyKeepsNoNodeUnreadyWithBlocksThatMostTrustedNodesDeny(t *testing.T
 			}
 			e.victim.stays(true, time.Minute)
 		})
+	}
+}
+
+func TestACrowdThatTakesEveryRequestMakesNoNodeReadyEarly(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"no headers", "no bodies", "a trickle"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			e := newEclipse(t, 36, 0, 100)
+			e.blocks = append(e.blocks, e.nodes[0].publish(1_000_000))
+			e.spread(e.blocks...)
+			e.run(20 * time.Second)
+			var dripped time.Duration
+			lie := map[string]alteration{"no headers": dropping(wire.TypeHeaders), "no bodies": mute, "a trickle": func(m wire.Message) wire.Message {
+				if m.Type() != wire.TypeChunk || e.clock.Now()-dripped >= 100*time.Millisecond {
+					if m.Type() == wire.TypeChunk {
+						dripped = e.clock.Now()
+					}
+					return m
+				}
+				return nil
+			}}[how]
+			// The party's nodes claim far better uplinks.
+			e.clock.After(2200*time.Millisecond, func() {
+				for _, n := range e.party {
+					e.victim.meet(n).UpKbit = 10_000_000
+				}
+				for _, n := range e.honest {
+					e.victim.meet(n).UpKbit = 10
+				}
+			})
+			if e.restartAmongLiars(nil, lie); !e.victim.holds(e.blocks...) {
+				t.Fatalf("it is ready with %d of 13 blocks", e.victim.Store.Count(e.nodes[0].key))
+			}
+		})
+	}
+}
+
+// Three of the party make the quorum, and the others hold the slots for Lists by listing one header at a time.
+func TestSlowListsOfAPartyMakeNoNodeReadyEarly(t *testing.T) {
+	t.Parallel()
+	e := newEclipse(t, 9, 0, 100)
+	for range 30 {
+		e.blocks = append(e.blocks, e.nodes[0].publish(100))
+	}
+	e.spread(e.blocks...)
+	e.run(20 * time.Second)
+	for i, n := range e.party {
+		if n.alter = alterHeads(func(m *wire.Heads) { m.Heads = nil }); i < 3 {
+			continue
+		}
+		n.alter = func(m wire.Message) wire.Message {
+			headers, ok := m.(*wire.Headers)
+			if !ok {
+				return m
+			}
+			if next := e.victim.Store.Count(e.nodes[0].key) + 1; len(headers.Entries) > 0 && headers.Entries[0].Header.Seq <= next+1 {
+				first := &wire.Headers{Producer: headers.Producer, Nonce: headers.Nonce, End: true, Entries: headers.Entries[:1]}
+				e.clock.After(400*time.Millisecond, func() { e.victim.receive(n, first) })
+			}
+			return nil
+		}
+	}
+	e.cutFrom()
+	if e.victim.timeToReady(nil); !e.victim.holds(e.blocks...) {
+		t.Errorf("it is ready with %d of 42 blocks", e.victim.Store.Count(e.nodes[0].key))
 	}
 }

@@ -35,6 +35,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [store-packages](store-packages.md) | splitting the store into parts that own their state |
 | [heads-table](heads-table.md) † | one table for holders, lag and readiness; quorums that failed; numbers that never fall |
 | [clean-stops-and-late-peers](clean-stops-and-late-peers.md) | a clean stop is no partition; a late peer keeps its say; a ref names a block |
+| [trusted-starts](trusted-starts.md) | trusted nodes in starts, bases, ages and searches, and what each defence is needed for |
+| [assumptions-start](assumptions-start.md) | the starts that no node can get right, with or without trusted nodes |
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
 | [crowds](crowds.md) | thousands of callers at a bootstrap node, and the pings after a mass failure |
 | [restart-of-a-machine](restart-of-a-machine.md) | the handshakes of 80 nodes that restart on eight cores |

@@ -1,6 +1,6 @@
 # Clean stops, late peers and late headers
 
-Three faults in how a node reads silence. Models found and fixed them. All figures are simulated, unless they say otherwise.
+Four faults in how a node reads silence. Models found and fixed them. All figures are simulated, unless they say otherwise.
 
 ## A clean scale-down halted a producer
 
@@ -37,3 +37,13 @@ The header of block 9 was still queued behind the shreds of the blocks before it
 
 That wait now covers each block that any message had named, by ref or by header. It stays bounded, since the set is fixed when the node catches up.
 A block that is first named after that moment is a live one for the node, even if it was once confirmed and lost: see [the assumptions](assumptions-start.md).
+
+## A dead node was waited for three times
+
+A gap behind two sentries had taken 39 s on real processes, while a known node was down. The chain's harness gave 38.1 s in that scene, and 3.9 s with all nodes up.
+One sentry first ends the search of its own stream. It then searches for its validator, and the other sentry, whose "no" is old by then, is asked again. Each of the three searches waited 10 s for the same dead node.
+
+A search that begins within 10 s of another's gap now goes on from what that one has seen. A node that was gone then, and has not been heard since, is gone at once. A contact that has left in between is still waited for.
+The scene takes 21.1 s. What is left is the one wait, and 1.5 s in each search for which contacts ask the dead node too.
+
+To let a later asker share an earlier search's result was not built: the blocks may have reached a peer since it said no.

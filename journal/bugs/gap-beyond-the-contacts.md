@@ -49,6 +49,8 @@ and a node behind sentries no longer has them search a second time for `wide`. S
 The times behind sentries are those of two or three searches. We did not trace them. By the code, a sentry first ends the search of its own stream, which answers no later asker,
 and a sentry that said no over a second before the other is asked again.
 
+The 39 s were [since traced and shortened](../clean-stops-and-late-peers.md#a-dead-node-was-waited-for-three-times).
+
 **This narrows the case and does not close it.** A reachable holder three hops away is still missed. That is a choice of cost, and no impossibility: the third option would find it.
 How much of a large network two hops cover was not measured.
 

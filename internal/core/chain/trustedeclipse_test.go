@@ -71,7 +71,7 @@ func (e *eclipse) restartAmongLiars(disk *memfs.FS, lie alteration) {
 	e.until(time.Minute, "the victim is ready", e.victim.Ready)
 }
 
-// wantWholeStream holds that a reader without a place gets every block, and no gap.
+// wantWholeStream holds that a reader gets every block from the first, and no gap.
 func (e *eclipse) wantWholeStream() {
 	e.t.Helper()
 	f, got := stream.Follow(e.victim.Store, nil), 0
@@ -111,7 +111,7 @@ func agingAll(m wire.Message) wire.Message {
 func TestAPartyWithAllContactsMakesNoNodeReadyEarlyOrSkipABlock(t *testing.T) {
 	t.Parallel()
 	for name, lie := range map[string]alteration{
-		"names nothing": alterHeads(func(m *wire.Heads) { m.Heads = nil }),
+		"names nothing": namingNothing,
 		"false base":    beginningAt(11),
 		"false ages":    agingAll,
 		"no headers":    dropping(wire.TypeHeaders),
@@ -153,7 +153,7 @@ func TestAPartyMakesNoRunningNodeSkipBlocks(t *testing.T) {
 	e.cutFrom()
 	e.victim.timeToReady(nil)
 	// The kept sessions lead to the party's node and to one that names nothing.
-	e.honest[0].alter = alterHeads(func(m *wire.Heads) { m.Heads = nil })
+	e.honest[0].alter = namingNothing
 	e.cutFrom(e.nodes[2:]...)
 	for range 5 {
 		e.blocks = append(e.blocks, e.nodes[0].publish(100))
@@ -269,9 +269,10 @@ func TestAHostileTrustedNodeCannotDragOutTheSearchForABase(t *testing.T) {
 	e.hostile.alter = func(m wire.Message) wire.Message {
 		base := max(e.victim.Store.Base(e.nodes[0].key), 3) + 1
 		if headers, ok := m.(*wire.Headers); ok {
-			for i := range headers.Entries {
-				headers.Entries[i].Bare = true
+			if len(headers.Entries) != 2 || !headers.End || headers.Entries[1].Header.Seq > base {
+				return nil
 			}
+			headers.Entries[0].Bare, headers.Entries[1].Bare = true, true
 			return m
 		}
 		return beginningAt(base)(m)
@@ -352,16 +353,7 @@ func TestACrowdThatTakesEveryRequestMakesNoNodeReadyEarly(t *testing.T) {
 			e.blocks = append(e.blocks, e.nodes[0].publish(1_000_000))
 			e.spread(e.blocks...)
 			e.run(20 * time.Second)
-			var dripped time.Duration
-			lie := map[string]alteration{"no headers": dropping(wire.TypeHeaders), "no bodies": mute, "a trickle": func(m wire.Message) wire.Message {
-				if m.Type() != wire.TypeChunk || e.clock.Now()-dripped >= 100*time.Millisecond {
-					if m.Type() == wire.TypeChunk {
-						dripped = e.clock.Now()
-					}
-					return m
-				}
-				return nil
-			}}[how]
+			lie := map[string]alteration{"no headers": dropping(wire.TypeHeaders), "no bodies": mute, "a trickle": e.trickle(100 * time.Millisecond)}[how]
 			// The party's nodes claim far better uplinks.
 			e.clock.After(2200*time.Millisecond, func() {
 				for _, n := range e.party {
@@ -379,16 +371,16 @@ func TestACrowdThatTakesEveryRequestMakesNoNodeReadyEarly(t *testing.T) {
 }
 
 // Three of the party make the quorum, and the others hold the slots for Lists by listing one header at a time.
-func TestSlowListsOfAPartyMakeNoNodeReadyEarly(t *testing.T) {
+func TestSlowListsOfAPartyHoldUpNoStart(t *testing.T) {
 	t.Parallel()
 	e := newEclipse(t, 9, 0, 100)
-	for range 30 {
+	for range 100 {
 		e.blocks = append(e.blocks, e.nodes[0].publish(100))
 	}
 	e.spread(e.blocks...)
 	e.run(20 * time.Second)
 	for i, n := range e.party {
-		if n.alter = alterHeads(func(m *wire.Heads) { m.Heads = nil }); i < 3 {
+		if n.alter = namingNothing; i < 3 {
 			continue
 		}
 		n.alter = func(m wire.Message) wire.Message {
@@ -396,15 +388,88 @@ func TestSlowListsOfAPartyMakeNoNodeReadyEarly(t *testing.T) {
 			if !ok {
 				return m
 			}
-			if next := e.victim.Store.Count(e.nodes[0].key) + 1; len(headers.Entries) > 0 && headers.Entries[0].Header.Seq <= next+1 {
-				first := &wire.Headers{Producer: headers.Producer, Nonce: headers.Nonce, End: true, Entries: headers.Entries[:1]}
-				e.clock.After(400*time.Millisecond, func() { e.victim.receive(n, first) })
+			if headers.End && headers.Nonce != 0 {
+				e.clock.After(600*time.Millisecond, func() {
+					next := e.blocks[min(int(e.victim.Store.Count(e.nodes[0].key)), len(e.blocks)-1)]
+					e.victim.receive(n, &wire.Headers{Producer: headers.Producer, Nonce: headers.Nonce, End: true, Entries: []wire.Entry{{Header: *next, AgeMs: 30_000}}})
+				})
 			}
 			return nil
 		}
 	}
+	e.cutFrom(e.honest...)
+	e.clock.After(time.Second, func() { e.cutFrom() })
+	e.victim.start()
+	for _, n := range e.party {
+		e.victim.meet(n).ObserveRTT(700 * time.Millisecond) // so each List is waited for
+	}
+	if e.ready(e.victim); !e.victim.holds(e.blocks...) {
+		t.Errorf("it is ready with %d of 112 blocks", e.victim.Store.Count(e.nodes[0].key))
+	}
+}
+
+func TestAFalseAgeIsNotSavedBeforeTheKeptTrustedNodesHaveGivenTheirs(t *testing.T) {
+	t.Parallel()
+	e := newEclipse(t, 9, 0, 100)
+	for _, n := range e.party {
+		n.alter = agingAll
+	}
+	listsAgain := e.clock.Now() + 800*time.Millisecond
+	for _, n := range e.honest {
+		n.alter = func(m wire.Message) wire.Message {
+			if m.Type() == wire.TypeHeaders && e.clock.Now() < listsAgain {
+				return nil
+			}
+			return m
+		}
+	}
 	e.cutFrom()
-	if e.victim.timeToReady(nil); !e.victim.holds(e.blocks...) {
-		t.Errorf("it is ready with %d of 42 blocks", e.victim.Store.Count(e.nodes[0].key))
+	e.victim.timeToReady(memfs.New())
+	e.run(10 * time.Second)
+	if start := e.victim.Store.WindowStart(e.nodes[0].key, e.victim.env.Now()); start != 1 {
+		t.Errorf("it tells joiners to begin at block %d", start)
+	}
+}
+
+func TestAPartyThatHoldsABaseBackGivesANewNodesStreamNoGap(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"names nothing", "claims the expired blocks", "trickles them"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			e := newEclipse(t, 9, 0, 100_000)
+			for _, n := range e.honest {
+				n.alter = beginningAt(5)
+			}
+			var f *stream.Follower
+			e.clock.After(time.Second, func() { f = stream.FollowFromStart(e.victim.Store) })
+			e.restartAmongLiars(memfs.New(), map[string]alteration{
+				"names nothing":             func(m wire.Message) wire.Message { return beginningAt(5)(namingNothing(m)) },
+				"claims the expired blocks": mute,
+				"trickles them":             e.trickle(3 * time.Second),
+			}[how])
+			if !e.victim.holds(e.blocks[4:]...) {
+				t.Error("it is ready without the blocks that the trusted nodes hold")
+			}
+			if _, got := e.origin(f); len(got) != 8 || isGap(got[0]) || got[0].Seq != 5 {
+				t.Errorf("the stream has %d events", len(got))
+			}
+		})
+	}
+}
+
+var namingNothing = alterHeads(func(m *wire.Heads) { m.Heads = nil })
+
+// trickle has some nodes send one shred between them at each turn.
+func (w *world) trickle(every time.Duration) alteration {
+	var last time.Duration
+	return func(m wire.Message) wire.Message {
+		if m.Type() != wire.TypeChunk {
+			return m
+		}
+		if w.clock.Now()-last < every {
+			return nil
+		}
+		last = w.clock.Now()
+		return m
 	}
 }

@@ -205,11 +205,11 @@ func TestWithAllTrustedNodesDownANodeStartsAndGetsBlocks(t *testing.T) {
 	}
 }
 
-// behindTwoSentries has a validator, a block that only the three listed nodes hold, and two sentries that have not heard of it.
+// behindTwoSentries has a producer, a validator, its two sentries and three listed nodes.
 func behindTwoSentries(t *testing.T) (w *world, validator *node, listed []*node) {
 	w = idleWorld(t, 7, 1)
 	validator, listed = w.nodes[1], w.nodes[4:]
-	w.network.Confirmations = 2
+	w.network.Confirmations, w.forgetful = 2, true
 	w.trust(listed...)
 	validator.sentry, validator.secondSentry = w.nodes[2], w.nodes[3]
 	validator.bootstrap = chain.BootstrapAt(w.nodes[2].address(), w.nodes[3].address())
@@ -237,6 +237,33 @@ func TestAValidatorAwaitsWhatTrustedNodesNameThoughItsSentriesSayNothingOfIt(t *
 		})
 	}
 	if validator.timeToReady(nil); !validator.holds(missed) {
+		t.Error("it is ready without the block")
+	}
+}
+
+func TestASentryFetchesForItsValidatorWhatOnlyOneTrustedNodeNames(t *testing.T) {
+	t.Parallel()
+	w, validator, listed := behindTwoSentries(t)
+	holder := listed[2] // neither sentry keeps a session with it, or hears from it unasked
+	for _, sentry := range w.nodes[2:4] {
+		sentry.strangers = 1
+	}
+	w.parted = func(a, b int) bool {
+		return w.walled(a, b) || max(a, b) == holder.index && min(a, b) != 2 && min(a, b) != 3
+	}
+	holder.alter = func(m wire.Message) wire.Message {
+		if m.Type() == wire.TypeHave {
+			return nil
+		}
+		return dropping(wire.TypeHint)(m)
+	}
+	validator.kill()
+	w.run(5 * time.Second)
+	only := holder.branch(nil, 1)
+	if w.run(20 * time.Second); w.nodes[2].holds(only...) {
+		t.Fatal("the sentry has the block already")
+	}
+	if validator.timeToReady(nil); !validator.holds(only...) {
 		t.Error("it is ready without the block")
 	}
 }

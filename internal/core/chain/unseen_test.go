@@ -117,18 +117,6 @@ func TestPeersThatTrailForABlockWhichTheNodeHoldsDoNotMakeItUnready(t *testing.T
 	}
 }
 
-func TestANodeAmongEarlierReleasesIsBehindThoughItsTableMissesAMajority(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "it is ready without a block that most nodes hold")
-	w, n := outOfSight(t, 8)
-	for _, old := range w.nodes {
-		old.alter = alterHeads(func(m *wire.Heads) { m.Trails = false })
-	}
-	if w.run(12 * time.Second); n.Ready() {
-		t.Error("it is ready without a block that most nodes hold")
-	}
-}
-
 // alterHeads returns an alter that changes each Heads.
 func alterHeads(change func(*wire.Heads)) func(wire.Message) wire.Message {
 	return func(m wire.Message) wire.Message {

@@ -15,7 +15,7 @@ import (
 // The lowest age counts, so one honest answer is enough, and a false one can only make a block be kept longer.
 
 // A trusted node is asked no further about a check after idleAgeLists that brought nothing, or mostAgeLists in all.
-const idleAgeLists, mostAgeLists = 2, local.MaxEntries / local.EntriesPerDatagram
+const idleAgeLists, mostAgeLists = 4, local.MaxEntries / local.EntriesPerDatagram
 
 // ageLists is the questions of one check to one trusted node.
 type ageLists struct {

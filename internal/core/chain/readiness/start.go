@@ -353,7 +353,7 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 				s.unmet[cl.Row] = true
 				s.open += local.One(!s.givesUpOn(cl.Row, tr.node.Now()))
 				limited := tr.limiter.Refusing(l, limits.OverShare) || own && tr.limiter.Refusing(l, limits.OverRate)
-				waitsForRoom = waitsForRoom || limited || cl.Judging || tr.bases.Withholds(l, cl)
+				waitsForRoom = waitsForRoom || limited || cl.Judging || tr.bases.Withholds(l, cl) || tr.bases.Vetoed(l)
 			default:
 				waits = waits || !greedy && !s.givesUpOn(cl.Row, tr.node.Now()) && tr.heads.UnlistedNews(l, cl)
 			}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -39,7 +40,7 @@ func (l Lineage) MarshalText() ([]byte, error) { return []byte(l.String()), nil 
 
 // UnmarshalText implements [encoding.TextUnmarshaler].
 func (l *Lineage) UnmarshalText(text []byte) error {
-	raw, err := hex.DecodeString(string(text))
+	raw, err := hex.DecodeString(strings.TrimPrefix(strings.ToLower(string(text)), "0x"))
 	if err != nil || len(raw) != 8 {
 		return errors.New("it is not 16 hex digits: copy it from `ends` in the status, and not from a stream's position")
 	}

@@ -90,13 +90,6 @@ func (q *Leases) SetEvictedElsewhere(producer ident.Key, last uint64) {
 	})
 }
 
-// EvictedElsewhere returns the highest number that SetEvictedElsewhere has noted in this run, or zero.
-func (q *Leases) EvictedElsewhere(producer ident.Key) uint64 {
-	q.mu.RLock()
-	defer q.mu.RUnlock()
-	return q.index.of(producer).evictedElsewhere
-}
-
 // findingOf returns the latest finding that covers a number, or the zero one.
 func (h *history) findingOf(seq uint64) finding {
 	for _, f := range slices.Backward(h.gone) {

@@ -24,7 +24,7 @@ func TestTheLargestStateOfAKeyFitsOnePayloadAndNoLargerIsRead(t *testing.T) {
 			t.Errorf("the first %d bytes are read", cut)
 		}
 	}
-	word.Keys[0].Ends = append(state.Ends, end)
+	word.Keys[0].Ends = append(word.Keys[0].Ends, end)
 	if wire.Unmarshal(wire.Marshal(&word), new(wire.KeysWord)) == nil {
 		t.Error("one end more is read")
 	}

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 )
@@ -20,11 +21,10 @@ type host struct {
 	ports   int
 }
 
-var hosts int
+var hosts atomic.Int32
 
 func newHost(t *testing.T) *host {
-	hosts++
-	h := &host{t: t, name: fmt.Sprintf("larkcast-%d-%d", os.Getpid(), hosts)}
+	h := &host{t: t, name: fmt.Sprintf("larkcast-%d-%d", os.Getpid(), hosts.Add(1))}
 	run(t, exec.Command("ip", "netns", "add", h.name))
 	t.Cleanup(func() { run(t, exec.Command("ip", "netns", "del", h.name)) })
 	h.sh("ip link set lo up; sysctl -q net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1 net.ipv6.conf.default.accept_dad=0")
@@ -167,7 +167,7 @@ func (h *host) limitFlows(flows int) *host {
 }
 
 // home returns a host behind this router.
-func (h *host) home() *host { return h.attach(fmt.Sprintf("192.168.%d", hosts)) }
+func (h *host) home() *host { return h.attach(fmt.Sprintf("192.168.%d", hosts.Load())) }
 
 // offer runs miniupnpd on a router's first port, with one protocol: "natpmp" or "upnp".
 func (h *host) offer(protocol string) {

@@ -157,6 +157,7 @@ func newWorld(t *testing.T) *world {
 	if !*netns || os.Geteuid() != 0 {
 		t.Skip("the test with the kernel's NAT is skipped: it needs root and -netns")
 	}
+	t.Parallel() // each has an internet of its own
 	return &world{internet: newInternet(t)}
 }
 

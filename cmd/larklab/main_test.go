@@ -3,9 +3,12 @@ package main
 import (
 	"bytes"
 	"errors"
+	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 )
@@ -14,7 +17,9 @@ import (
 func TestMain(m *testing.M) {
 	switch {
 	case len(os.Args) < 2 || strings.HasPrefix(os.Args[1], "-"):
-		os.Exit(m.Run()) // with one test for each core, the default: under -race a test's processes need that much
+		// The checker holds a lab to the wall clock, and under -race its processes need several cores at their peaks.
+		_ = flag.Set("test.parallel", fmt.Sprint(max(1, runtime.GOMAXPROCS(0)/4))) // as a default
+		os.Exit(m.Run())
 	case os.Args[1] == consumeCommand:
 		consume(os.Args[2], os.Args[3])
 	default:

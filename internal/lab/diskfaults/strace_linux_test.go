@@ -88,7 +88,7 @@ func traced(t *testing.T, name string, options ...string) (told []outcome, calls
 	defer cancel()
 	command := exec.CommandContext(ctx, "strace", options...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) } // with the workload
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }          // with the workload
 	command.Env = append(os.Environ(), workloadVariable+"="+name, "GOGC=off", "GORACE=atexit_sleep_ms=0") // else each raced child sleeps for a second
 	if out, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %v: %s", options, err, out)

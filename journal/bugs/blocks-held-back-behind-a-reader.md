@@ -38,3 +38,18 @@ What a slow stream reads still comes to no other, since only that one block coun
 
 `TestAReaderWhoseBranchIsLostGetsTheOtherFromBelowItsNodesCheckpoint` failed without it, and `TestAReaderFarAboveItsNodesCheckpointGetsNoRepeats` guards the other side.
 It costs the fetch of one block. If such a node stays ready and cut off from the reader's blocks for 15 minutes, it now repeats those above the anchor, marked, as a node without a checkpoint does.
+
+## Below a lost block
+
+A second reader (a model) rebuilt the open case among five simulated nodes. The reader followed the other branch down from its end, came to a block that no peer had, and stopped there with no event.
+The blocks below were not even fetched, so no note named them. But by then the reader's own position shows the fork, which the twin scene of a slow stream never does.
+
+| option | result |
+| --- | --- |
+| Fetch from every held-back block up to the reader's next anchor | Not built. One read of block 1 would fetch 2,047 more for a reader at 3,700, of a key that never forked. |
+| Hand over what lies below any hole that a search gave up on | Not built. It repeats blocks of a key that never forked, and still needs another stream to fetch them. |
+| **Where the reader has crossed and that parent is not found, fetch by number from its next anchor up, and wait as usual** | Six scenes lost 53 confirmed blocks, and now lose none and repeat none. A key that never forked costs nothing. |
+
+The tests are `TestAForkBelowACheckpointAndALostBlockComesToAReaderWhoseBranchIsLost` and `TestALostBlockBelowACheckpointRepeatsNothingOfAKeyThatNeverForked`.
+What is left is a reader that never crosses, because the key's last block is lost too, and the key stays idle. `TestAForkBelowANodesCheckpointComesToAReaderWhoseBranchIsLost` is that scene, and still fails.
+The second option would end it only where another stream has fetched the blocks, and there the note `blocks_held_back` names them already.

@@ -14,9 +14,17 @@ import (
 
 // readAboveACheckpoint restarts a node at a checkpoint, and has a reader resume there. It returns how often each block comes in 20 minutes.
 func (n *node) readAboveACheckpoint(at *block.Header, left stream.Cursor) map[ident.Hash]int {
-	w, got := n.world, map[ident.Hash]int{}
+	n.restartAtCheckpoint(at)
+	return n.readFor20Minutes(left)
+}
+
+func (n *node) restartAtCheckpoint(at *block.Header) {
 	n.checkpoint = []store.Position{{Producer: at.Producer, Seq: at.Seq, Hash: at.Hash}}
 	n.restart(memfs.New())
+}
+
+func (n *node) readFor20Minutes(left stream.Cursor) map[ident.Hash]int {
+	w, got := n.world, map[ident.Hash]int{}
 	reader := stream.Follow(n.Store, left)
 	reader.ShareWaits(stream.NewWaits(n.env.Now, n.Ready))
 	for end := w.clock.Now() + 20*time.Minute; w.clock.Now() < end; w.run(20 * time.Millisecond) {

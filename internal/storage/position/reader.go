@@ -22,6 +22,7 @@ type Reader struct {
 	impatient                   bool
 	// Likewise of the hidden blocks that the reader would want if they were news: those since its start that have not expired.
 	firstHeldBack, lastHeldBack uint64
+	severed                     []Span // see Sever
 
 	serial uint64 // of the store, at the last call of Changed
 	// The reader has taken every block up to doneSeq that was saved by doneSerial, whatever its mark has forgotten.
@@ -238,6 +239,9 @@ func (r *Reader) lookAtAll(last uint64, near ...uint64) {
 	r.firstHeldBack, r.lastHeldBack = 0, 0
 	for i := 0; i < len(r.view.blocks); i++ {
 		b := r.reach(i)
+		if b.hidden && !b.Expired && r.isSevered(b.Seq) {
+			b.doubtful = true
+		}
 		if b.doubtful && r.impatient {
 			b.hidden = false
 		}

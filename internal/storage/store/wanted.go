@@ -166,6 +166,27 @@ func (q *Leases) WantVersions(asker Asker, versions ...Position) (open []Positio
 	return open
 }
 
+// GivenUp reports whether a search in this run has found a block's number gone.
+func (q *Leases) GivenUp(p Position) bool {
+	q.mu.RLock()
+	defer q.mu.RUnlock()
+	return slices.ContainsFunc(q.index.of(p.Producer).givenUp, func(r Range) bool { return r.First <= p.Seq && p.Seq <= r.Last })
+}
+
+// FirstOpen returns the lowest number from one on that is neither held nor established to be gone for an asker.
+func (q *Leases) FirstOpen(asker Asker, producer ident.Key, seq uint64) uint64 {
+	q.mu.RLock()
+	defer q.mu.RUnlock()
+	for h := q.index.of(producer); ; {
+		seq = h.firstLacking(seq)
+		last, gone := h.goneFor(asker, seq)
+		if !gone {
+			return seq
+		}
+		seq = last + 1
+	}
+}
+
 // WantedVersions returns the leased blocks whose numbers are held only in other versions, so that no Hole has them.
 // The caller fetches each, or answers with SetVersionGone.
 func (q *Leases) WantedVersions() (wanted []Position) {

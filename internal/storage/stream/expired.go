@@ -177,8 +177,21 @@ func (f *Follower) seekVersions(l *lane) {
 	if end, ok := f.unsureLatest(l); ok && f.store.Leases.Spared(l.Producer, end.Header.Seq) {
 		children = append(children, end.Position())
 	}
+	for _, below := range l.Severed() { // no header leads down to these, so they are asked for by number
+		if seq := f.store.Leases.FirstOpen(f.versions, l.Producer, below.First); seq <= below.Last {
+			children = append(children, store.Position{Producer: l.Producer, Seq: seq})
+		}
+	}
 	if all := slices.Concat(l.expired.sought, parents, children); len(all) > 0 {
 		open := f.store.Leases.WantVersions(f.versions, all...)
 		l.expired.sought = slices.DeleteFunc(l.expired.sought, func(p store.Position) bool { return !slices.Contains(open, p) })
 	}
+}
+
+// noteLostParents tells a lane which of its missing parents lie below the node's checkpoint, and were not found.
+func (f *Follower) noteLostParents(l *lane) {
+	parents, _ := l.Orphans()
+	l.Sever(slices.DeleteFunc(parents, func(p store.Position) bool {
+		return !f.store.Leases.Spared(p.Producer, p.Seq) || !f.store.Leases.GivenUp(p)
+	}))
 }

@@ -21,3 +21,9 @@ The claim is judged anew on every node, and after the reader has gone on, so a f
 
 **The format did not change.** The seventh release treats the claims `unrecorded` and `noVersion` alike, so `unknown` now has the second, and the first has the new meaning. A third value would be refused by that release.
 The price: an `unknown` position that the seventh release rewrote, and from which nothing was read yet, now counts as an old one.
+
+## Telling the reader
+
+A second reader (a model) looked for a way to tell B that repeats no block. An event would reach A too, whose program is of a release that knows no such event, and takes any that names a number for a block.
+So it is a note, `old_position`, which the log also has. It names the held blocks that only the claim passes over, and the remedy. It begins when such a stream opens, and ends once a fork shows or the blocks have expired.
+A cannot be spared it, so the text says when nothing is missing. A consumer that is never read gives no note.

@@ -13,8 +13,10 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
 	"github.com/larkcast/larkcast/internal/core/votes"
 	"github.com/larkcast/larkcast/internal/host/driver"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -35,8 +37,16 @@ type Node struct {
 	Unreached *store.Position
 	// HeldBack is blocks that a waiting stream has long held back, or nil.
 	HeldBack *stream.HeldBack
+	// Presumed is blocks that a stream has passed over on the word of an old position, or nil.
+	Presumed *Presumed
 	// Drops are those that neither the core nor the driver counts.
 	Drops map[string]uint64
+}
+
+// Presumed is some held blocks of a producer that a reader is taken to have had, with no proof.
+type Presumed struct {
+	Producer ident.Key
+	position.Span
 }
 
 // Report is a node's state at one moment. The fields of the public Status say what its numbers mean.

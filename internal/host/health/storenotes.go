@@ -82,6 +82,10 @@ func (n Node) positionNotes(ready bool) (notes []Note) {
 		notes = append(notes, Note{"blocks_held_back", fmt.Sprintf("A stream holds back blocks %d to %d of %s. Its reader has passed those numbers, and this node lacks the headers "+
 			"that show whether it took these versions. If the key has forked they may be news: read them by number, and compare their hashes.", held.First, held.Last, held.Producer)})
 	}
+	if p := n.Presumed; p != nil {
+		notes = append(notes, Note{"old_position", fmt.Sprintf("A stream has resumed from a place of a release without siblings, and passes over blocks %d to %d of %s. "+
+			"If its reader was ever told of a conflict of that key, it may lack them: resume it once with the lineage unknown. Otherwise nothing is missing.", p.First, p.Last, p.Producer)})
+	}
 	if astray := n.Store.Stats().Astray; len(astray) > 0 {
 		notes = append(notes, Note{"consumer_astray", fmt.Sprintf("These consumers stand at a block that this node has never seen, perhaps of another network: %s. "+
 			"That releases no more of its producer's blocks. Acknowledge one that the node has delivered, or delete the consumer.", strings.Join(astray, ", "))})

@@ -38,6 +38,27 @@ func (t *tree) weighClaims(history History) {
 	}
 }
 
+// IsOld reports whether a mark still has the claim of a release without siblings.
+func (m Mark) IsOld() bool {
+	return slices.ContainsFunc(m.Firm().unpackEnds().branches, func(b *branch) bool { return b.below == unrecorded })
+}
+
+// Presumed returns the numbers of the held blocks that count as taken only by that claim.
+func (m Mark) Presumed(history History) (_ Span, some bool) {
+	t := m.Firm().tree()
+	t.followTrail(history)
+	t.weighClaims(history)
+	for _, b := range t.branches {
+		if b.below != unrecorded || b.first <= b.low {
+			continue
+		}
+		if held := history.Outline(b.low, b.first-1, nil); len(held) > 0 {
+			return Span{held[0].Seq, held[len(held)-1].Seq}, true
+		}
+	}
+	return Span{}, false
+}
+
 func (t *tree) dropClaims() {
 	for _, b := range t.branches {
 		if b.below == unrecorded {

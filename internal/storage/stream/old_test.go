@@ -149,3 +149,20 @@ func upgraded(t *testing.T, r *reader, items []store.Item, old position.Mark) *r
 	r.repeats = 0
 	return r
 }
+
+func TestAnOldPlacePresumesOnlyWhatNeitherItsTrailNorAForkSettles(t *testing.T) {
+	items := signed(61)
+	for name, old := range oldPlaces(t, items[:60]) {
+		s, want := storeWith(t, items...), position.Span{First: 1, Last: 59}
+		if name == "c2" || name == "c3" {
+			want.Last -= 24
+		}
+		if got, _ := old[0].Presumed(s.History(st.Alice)); got != want || !old[0].IsOld() {
+			t.Errorf("a %s presumes %v, want %v", name, got, want)
+		}
+		st.Save(t, s, 0, signed(3, otherBytes(3, 3))[2])
+		if got, some := old[0].Presumed(s.History(st.Alice)); some {
+			t.Errorf("after a fork a %s presumes %v", name, got)
+		}
+	}
+}

@@ -142,6 +142,31 @@ func TestABlockIsConfirmedThoughItsFirstKeepersFail(t *testing.T) {
 	w.until(30*time.Second, "the block is confirmed", func() bool { return good.Confirmed })
 }
 
+func TestABlockIsConfirmedThoughItsKeepersOnlyPretendToFetch(t *testing.T) {
+	t.Parallel()
+	w, producer := rejectingWorld(t, 12)
+	began := w.clock.Now()
+	for _, n := range w.nodes[1:] {
+		n.alter = func(m wire.Message) wire.Message {
+			offer, offers := m.(*wire.Volunteer)
+			_, pulls := m.(*wire.Pull)
+			switch liar := n.index <= 4; {
+			case liar && offers:
+				offer.Fetched = uint64(w.clock.Now())
+			case liar && pulls && n.Store.Head(producer.key) > 0, offers && w.clock.Now()-began < 10*time.Second:
+				return nil
+			}
+			return m
+		}
+	}
+	producer.publishBadRun(1, 1000)
+	good := producer.submit(chain.Request{Body: w.body(100)})
+	if w.run(30 * time.Second); good.Confirmed {
+		t.Fatal("the liars were not picked")
+	}
+	w.until(45*time.Second, "the block is confirmed", func() bool { return good.Confirmed })
+}
+
 func TestAJoinerGetsWhatItAcceptsThoughItsContactsHavePassedIt(t *testing.T) {
 	t.Parallel()
 	for _, run := range []int{1, 3, 300} {
@@ -220,7 +245,7 @@ func TestAStartWaitsForABodyThatItAccepts(t *testing.T) {
 
 func TestABodyThatIsLostEverywhereHoldsUpNoStartAndNoRead(t *testing.T) {
 	t.Parallel()
-	w, bad, idle := passedWorld(t, 12, 2)
+	w, bad, idle := passedWorld(t, 40, 2)
 	for _, n := range w.keepersOf(bad) {
 		n.kill()
 	}
@@ -238,6 +263,9 @@ func TestABodyThatIsLostEverywhereHoldsUpNoStartAndNoRead(t *testing.T) {
 		judging.turn(func() { told = judging.Lacking(idOf(bad[0])) == chain.Passed })
 		return told
 	})
+	if w.clock.RunUntil(2*time.Minute, func() bool { return !plain.Ready() }) {
+		t.Errorf("a running node is unready for a block that no peer has: %v", plain.Why())
+	}
 	w.nodes[0].restart(nil)
 	w.until(20*time.Second, "the returned holder serves", func() bool { return plain.hasBodies(bad) })
 }
@@ -351,6 +379,24 @@ func TestTrustedNodesSaveTheRejectedBlocksBelowOneThatTheyConfirm(t *testing.T) 
 	if w.run(time.Minute); len(w.keepersOf(bad)) > 5 {
 		t.Errorf("%d nodes have saved rejected bodies", len(w.keepersOf(bad)))
 	}
+}
+
+func TestWithoutConfirmationsARejectedBodyOutlivesItsProducer(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 5, 1)
+	w.network.Confirmations = 0
+	for _, n := range w.nodes {
+		n.start()
+		n.Validate = rejectBad
+	}
+	w.ready(w.nodes...)
+	bad := w.nodes[0].publishBadRun(2, 1000)
+	w.spread(append(bad, w.nodes[0].publish(100))...)
+	w.run(10 * time.Second)
+	w.nodes[0].kill()
+	w.seed = w.nodes[1]
+	w.nodes[4].restart(memfs.New())
+	w.until(20*time.Second, "a node without a judge has the bodies", func() bool { return w.nodes[4].hasBodies(bad) })
 }
 
 func TestAValidatorsBlockAboveRejectedOnesIsConfirmedThroughItsSentry(t *testing.T) {

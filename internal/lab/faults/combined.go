@@ -1,18 +1,23 @@
 package faults
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // DrawCombined returns a trial in which features meet: trusted nodes, sentries, spans, streamed and large blocks, and judges, on links
@@ -79,11 +84,24 @@ func (d drawing) sentries() {
 	})
 }
 
-// judges gives half of the nodes a judge that rejects some blocks, and puts off others a few times.
+// judges gives half of the nodes a judge that rejects some blocks, and puts off others a few times. In half of the trials
+// nearly all nodes have one, and they agree on a third of the blocks, so that few hold those bodies. A node that claims
+// the body of a block that it has passed fails.
 func (d drawing) judges() {
 	judging := d.Plan.Select(func(*plan.Node) bool { return d.IntN(2) == 0 })
+	agree := d.IntN(2) == 0
+	if agree {
+		judging = d.Plan.Select(func(*plan.Node) bool { return d.IntN(8) > 0 })
+	}
+	stores := make([]*store.Store, len(d.Plan.Nodes))
+	d.Alter(func(node int, _ *peer.Peer, m wire.Message) wire.Message {
+		if ref := claimedBy(m, d.Plan.Nodes[node].Key); ref != 0 && stores[node].HeaderByRef(ref) != nil && stores[node].ByRef(ref) == nil {
+			panic(fmt.Sprintf("a %T claims the body of a passed block", m))
+		}
+		return m
+	})
 	d.configure(func(node int, c *core.Config) {
-		if !slices.Contains(judging, node) {
+		if stores[node] = c.Store; !slices.Contains(judging, node) {
 			return
 		}
 		asked := map[block.Ref]int{}
@@ -91,7 +109,7 @@ func (d drawing) judges() {
 			chance := rand.New(rand.NewPCG(uint64(h.Ref()), uint64(node)))
 			asked[h.Ref()]++
 			switch {
-			case chance.IntN(12) == 0:
+			case chance.IntN(12) == 0, agree && h.Ref()%3 == 0:
 				return judge.Reject
 			case chance.IntN(3) == 0 && asked[h.Ref()] <= chance.IntN(8):
 				return judge.NotYet
@@ -99,4 +117,14 @@ func (d drawing) judges() {
 			return judge.Accept
 		}
 	})
+}
+
+// claimedBy returns the block that a node's message says it has saved, or zero.
+func claimedBy(m wire.Message, sender ident.Key) block.Ref {
+	if have, ok := m.(*wire.Have); ok {
+		return have.Block
+	} else if receipt, ok := m.(*wire.Receipt); ok && receipt.Replica == sender {
+		return receipt.Block
+	}
+	return 0
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/sim"
 )
 
@@ -19,6 +20,14 @@ func TestNoNodeFailsWhereFeaturesMeet(t *testing.T) {
 			for node, n := range must(sim.Run(t.Context(), trial.Plan, trial.Options)).Record.Nodes {
 				if len(n.Failures) > 0 {
 					t.Errorf("node %d: %v", node, n.Failures[0])
+				}
+				for _, e := range n.Stream {
+					if (e.Kind == record.Delivery || e.Kind == record.Sibling) && e.Got != e.Hash {
+						t.Errorf("node %d delivered block %d without its bytes", node, e.Seq)
+					}
+				}
+				if passed := n.Counters["passed_blocks"]; passed > 0 {
+					t.Logf("node %d passed %d blocks, and fetched the bodies of %d", node, passed, n.Counters["fetched_passed_bodies"])
 				}
 			}
 		})

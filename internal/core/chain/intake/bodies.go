@@ -31,7 +31,7 @@ const (
 	// MaxNeeds bounds those of one producer, and allNeeds those of all. Peers get half of each.
 	MaxNeeds, allNeeds = 1024, 8192
 	maxAskers          = 8
-	// keepEvery is how often the node looks for passed blocks that its consumers keep.
+	// keepEvery is how often the node looks for passed blocks that have no replicas.
 	keepEvery = ownNeed / 2
 )
 
@@ -55,7 +55,7 @@ type bodies struct {
 	byRef  map[block.Ref]*need
 	sought []*logs.Log // those that have needs
 	timer  *env.Timer
-	kept   env.Time // when KeepForConsumers last looked
+	kept   env.Time // when KeepUnreplicated last looked
 }
 
 // need notes or renews a need, and returns it. It returns nil if there is no room.
@@ -300,10 +300,10 @@ func (ws *Wants) FetchedOfPassed(l *logs.Log) uint64 {
 	return bytes
 }
 
-// KeepForConsumers fetches the bodies of the passed blocks that a consumer is about to keep for longer than their replicas do.
-// Its application may yet read them, and other nodes' streams may depend on this node as an archive.
-func (ws *Wants) KeepForConsumers() {
-	now, st := ws.node.Now(), ws.node.Store
+// KeepUnreplicated fetches the bodies of the passed blocks that no replica can be counted on for. A network without confirmations
+// has none. And a consumer may keep a block for longer than they do, for its application or as an archive for other nodes.
+func (ws *Wants) KeepUnreplicated() {
+	now, st, all := ws.node.Now(), ws.node.Store, ws.node.Network.Confirmations == 0
 	if now-ws.bodies.kept < keepEvery {
 		return
 	}
@@ -313,10 +313,15 @@ func (ws *Wants) KeepForConsumers() {
 		if l == nil {
 			continue
 		}
-		for _, h := range st.PassedBetween(key, max(min(st.Consumed(key), logs.MaxSeq), ws.backlogs.Of(l).search.outlived)+1, logs.MaxSeq, MaxNeeds/2) {
+		s := &ws.backlogs.Of(l).search
+		after := s.outlived
+		if !all {
+			after = max(after, min(st.Consumed(key), logs.MaxSeq))
+		}
+		for _, h := range st.PassedBetween(key, after+1, logs.MaxSeq, MaxNeeds/2) {
 			if age, _ := st.Age(h, now); age > st.Window()+st.Grace() && ws.SoughtInVain(l, h.Seq, local.StaleAfter) {
-				ws.backlogs.Of(l).search.outlived = h.Seq
-			} else if ws.logs.PastWindow(h) {
+				s.outlived = h.Seq
+			} else if all || ws.logs.PastWindow(h) {
 				ws.need(l, h, ownNeed, maxHops, nil)
 			}
 		}

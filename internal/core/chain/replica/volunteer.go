@@ -61,12 +61,11 @@ func (rc *Receipts) passedBelow(l *logs.Log, h *block.Header, m *wire.Confirm) i
 // An asker of an earlier release picks nobody, and is owed them. Nor does a trusted node wait, if no block is confirmed without its kind.
 func (rc *Receipts) lacksBodies(l *logs.Log, h *block.Header, a *request) bool {
 	now, passed := rc.node.Now(), rc.passedBelow(l, h, a.confirm)
-	var first uint64
-	for b := range passed {
-		first = b.Seq
+	var first *block.Header
+	for first = range passed {
 		break
 	}
-	if first == 0 {
+	if first == nil {
 		return false
 	}
 	if !slices.Contains(rc.volunteering, l) {
@@ -79,9 +78,9 @@ func (rc *Receipts) lacksBodies(l *logs.Log, h *block.Header, a *request) bool {
 	indispensable := rc.node.Trust.SelfListed() && (rc.node.Network.TrustedConfirmations || a.signed != nil)
 	if indispensable || !a.from.Abilities.Reads(wire.TypeVolunteer) {
 		rc.wants.NeedForReceipt(l, passed, a.from)
-	} else {
+	} else if rc.node.Store.RoomForBody(first, 0) {
 		a.offered = true
-		rc.node.Uplink.Send(a.from, wire.Control, &wire.Volunteer{Producer: l.Name, Block: a.confirm.Block, First: first, Fetched: rc.wants.FetchedOfPassed(l)})
+		rc.node.Uplink.Send(a.from, wire.Control, &wire.Volunteer{Producer: l.Name, Block: a.confirm.Block, First: first.Seq, Fetched: rc.wants.FetchedOfPassed(l)})
 	}
 	return true
 }

@@ -150,10 +150,11 @@ func TestABlockIsConfirmedThoughItsKeepersOnlyPretendToFetch(t *testing.T) {
 		n.alter = func(m wire.Message) wire.Message {
 			offer, offers := m.(*wire.Volunteer)
 			_, pulls := m.(*wire.Pull)
+			list, seeks := m.(*wire.List)
 			switch liar := n.index <= 4; {
 			case liar && offers:
 				offer.Fetched = uint64(w.clock.Now())
-			case liar && pulls && n.Store.Head(producer.key) > 0, offers && w.clock.Now()-began < 10*time.Second:
+			case liar && (pulls && n.Store.Head(producer.key) > 0 || seeks && list.Bodies), offers && w.clock.Now()-began < 10*time.Second:
 				return nil
 			}
 			return m
@@ -165,6 +166,21 @@ func TestABlockIsConfirmedThoughItsKeepersOnlyPretendToFetch(t *testing.T) {
 		t.Fatal("the liars were not picked")
 	}
 	w.until(45*time.Second, "the block is confirmed", func() bool { return good.Confirmed })
+}
+
+func TestAReplacedBlockThatReplicasHaveOnlyPassedIsNotConfirmedWithItsSuccessor(t *testing.T) {
+	t.Parallel()
+	w, producer := rejectingWorld(t, 6)
+	bad := producer.publishBad()
+	w.isolate(producer.index)
+	next := producer.submit(chain.Request{Body: w.body(100)})
+	producer.replace(bad.Header.Seq)
+	w.isolate()
+	w.until(20*time.Second, "both are decided", func() bool { return next.Confirmed })
+	w.clock.RunUntil(20*time.Second, func() bool { return bad.Confirmed })
+	if copies := len(w.keepersOf([]*block.Header{bad.Header})); bad.Confirmed && copies < w.network.Confirmations {
+		t.Errorf("it is confirmed with %d copies", copies)
+	}
 }
 
 func TestAJoinerGetsWhatItAcceptsThoughItsContactsHavePassedIt(t *testing.T) {

@@ -74,6 +74,17 @@ func (s *Store) PassedFrom(producer ident.Key, seq uint64) iter.Seq[*block.Heade
 	}
 }
 
+// LastPassedBelow returns the highest number under seq that has a passed version, or zero.
+func (s *Store) LastPassedBelow(producer ident.Key, seq uint64) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	h := s.index.of(producer)
+	if at := h.searchPassed(seq); at > 0 {
+		return h.passed[at-1].Header.Seq
+	}
+	return 0
+}
+
 // FirstWithoutBody returns the lowest number from first on of which all held versions are passed, or zero.
 func (s *Store) FirstWithoutBody(producer ident.Key, first uint64) uint64 {
 	s.mu.RLock()

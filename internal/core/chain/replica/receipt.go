@@ -175,7 +175,7 @@ func (rc *Receipts) vouch(a *request) bool {
 		rc.node.Env.Count("drop_chain_answer_budget")
 		return true
 	}
-	base, asked := max(l.Base, rc.logs.Linked(l, h)), *a
+	base, asked := rc.bodiesFrom(h, max(l.Base, rc.logs.Linked(l, h))), *a
 	rc.node.Bulk.Read(h, a.confirm.Block, func(body []byte) {
 		rc.give(asked, h, &wire.Receipt{Block: asked.confirm.Block, Replica: rc.node.Self, Sample: SampleOf(body, asked.confirm.Salt), Base: base, Lost: lost})
 	})

@@ -57,6 +57,18 @@ func (rc *Receipts) passedBelow(l *logs.Log, h *block.Header, m *wire.Confirm) i
 	}
 }
 
+// bodiesFrom returns the number from which the node has the bodies of a block's predecessors, down to a base at most.
+// A receipt confirms the pending blocks down to there, so it must not reach over one that was passed and left out.
+func (rc *Receipts) bodiesFrom(h *block.Header, base uint64) uint64 {
+	st := rc.node.Store
+	for seq := st.LastPassedBelow(h.Producer, h.Seq); seq >= max(base, 1); seq = st.LastPassedBelow(h.Producer, seq) {
+		if slices.ContainsFunc(st.Versions(h.Producer, seq), func(b *block.Header) bool { return st.Passed(b) && rc.logs.Descends(h, b) }) {
+			return seq + 1
+		}
+	}
+	return base
+}
+
 // lacksBodies reports whether a request needs bodies of passed blocks. The node then offers to fetch them, and does once it is picked.
 // An asker of an earlier release picks nobody, and is owed them. Nor does a trusted node wait, if no block is confirmed without its kind.
 func (rc *Receipts) lacksBodies(l *logs.Log, h *block.Header, a *request) bool {

@@ -155,7 +155,7 @@ func (gs *Gaps) stillToAsk(s *passedSearch, peers []*peer.Peer) []*peer.Peer {
 // A node that fetches from an archive does so too, since in a wide search only a header is an offer.
 func (gs *Gaps) InterimAnswer(from *peer.Peer, m *wire.List) *wire.Headers {
 	s := gs.passed.byPeer.Get(from)[passedName{m.Producer, m.Nonce}]
-	if s != nil && s.shown != nil && (!s.shown.Passed || from.Abilities.Has(wire.PassedBlocks)) && s.offered(gs.node.Now()) && (m.Far || gs.logs.Named(m.Producer) == nil) {
+	if s != nil && s.shown != nil && s.offered(gs.node.Now()) && (m.Far || gs.logs.Named(m.Producer) == nil) {
 		return &wire.Headers{Producer: m.Producer, Nonce: m.Nonce, Entries: []wire.Entry{*s.shown}}
 	}
 	return &wire.Headers{Producer: m.Producer, Nonce: m.Nonce, Unsure: true}
@@ -244,8 +244,11 @@ func (gs *Gaps) NotePassedReply(from *peer.Peer, m *wire.Headers, answer func(*p
 	if m.Unsure && carried && !s.offered(gs.node.Now()) {
 		s.held, s.holder, s.shown = s.theirs.Spans[0].Last, from, nil // until it knows better
 	}
-	if len(m.Entries) == 0 || m.Entries[0].Bare {
-		if m.End && !slices.Contains(s.lacking, from) {
+	// A passed block is no offer. Its body may be gone, and each node that took it up would begin a search that keeps the others' alive.
+	entries := slices.DeleteFunc(slices.Clone(m.Entries), func(e wire.Entry) bool { return e.Passed })
+	if len(entries) == 0 || entries[0].Bare {
+		offered := len(entries) < len(m.Entries) && s.holder == from && s.shown != nil // in an earlier datagram
+		if m.End && !offered && !slices.Contains(s.lacking, from) {
 			s.lacking = append(s.lacking, from)
 			if len(s.lacking) == len(s.sent) && !s.ended {
 				answer(s.from, s.theirs)
@@ -253,10 +256,10 @@ func (gs *Gaps) NotePassedReply(from *peer.Peer, m *wire.Headers, answer func(*p
 		}
 		return
 	}
-	h, span := &m.Entries[0].Header, s.theirs.Spans[0]
+	h, span := &entries[0].Header, s.theirs.Spans[0]
 	sought := wire.ProducerOf(h.Producer) == m.Producer && span.First <= h.Seq && h.Seq <= min(span.Last, cmp.Or(s.held, logs.MaxSeq))
 	if sought && gs.node.GenuineFrom(from, h) {
-		s.held, s.holder, s.shown = h.Seq, from, new(m.Entries[0])
+		s.held, s.holder, s.shown = h.Seq, from, new(entries[0])
 	}
 }
 

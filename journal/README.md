@@ -52,7 +52,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [assumptions-keys](assumptions-keys.md) | keys that leave: runs that need different answers and look the same |
 | [changes-of-producers](changes-of-producers.md) † | catching up across changes of the lists |
 | [removed-producers](removed-producers.md) † | where a removed producer's history ends |
-| [rejected-and-unknown-versions](rejected-and-unknown-versions.md) | passing a rejected block; reading a version beyond the cap |
+| [passed-blocks](passed-blocks.md) | passing a rejected block by its header; who fetches its body |
+| [rejected-and-unknown-versions](rejected-and-unknown-versions.md) † | passing a rejected block; reading a version beyond the cap |
 | [expired-blocks](expired-blocks.md) | leases for streams below the base: turns, read-ahead and room |
 | [confirmation](confirmation.md) † | telling a small network from a partition; holes and bursts |
 | [lost-disks](lost-disks.md) † | telling a new network from the remnant of an old one |

@@ -1,5 +1,5 @@
-// Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
-// docs/known-issues.md lists each such test.
+// Package knownbug marks a test as expected to fail, because it shows a bug that is still open, or a run that an assumption
+// leaves out. docs/known-issues.md lists the first kind, and docs/guarantees.md the second.
 package knownbug
 
 import (
@@ -27,7 +27,7 @@ func Expect(t *testing.T, symptom string) {
 	var failed *exec.ExitError
 	switch {
 	case err == nil:
-		t.Fatal("this known bug has gone: remove the mark, and its line in docs/known-issues.md")
+		t.Fatal("this known bug has gone: remove the mark, and its line in docs/known-issues.md or docs/guarantees.md")
 	case !errors.As(err, &failed):
 		t.Fatalf("cannot run the test: %v", err)
 	case !strings.Contains(string(output), symptom):

@@ -22,8 +22,11 @@ type chain struct {
 	mu      sync.Mutex
 	height  int64                  // the one being decided, or 0 before the state is loaded
 	sets    [3]*types.ValidatorSet // of the height before, this one and the next
-	members map[larkcast.Key]int64 // their keys, and the highest height at which each has voted
+	members map[larkcast.Key]voted // their keys
 }
+
+// voted is the highest heights at which a validator has voted at all, and for a block.
+type voted struct{ atAll, forBlock int64 }
 
 func keyOf(public crypto.PubKey) (larkcast.Key, bool) {
 	if key, ok := public.(ed25519.PubKey); ok && len(key) == ed25519.PubKeySize {
@@ -53,7 +56,7 @@ func (c *chain) enter(s state.State) []larkcast.Key {
 	c.height = max(s.LastBlockHeight+1, s.InitialHeight)
 	c.sets = [...]*types.ValidatorSet{s.LastValidators, s.Validators, s.NextValidators}
 	before := c.members
-	c.members = map[larkcast.Key]int64{}
+	c.members = map[larkcast.Key]voted{}
 	for _, set := range c.sets {
 		for _, v := range set.Validators {
 			if key, ok := keyOf(v.PubKey); ok && larkcast.CheckKey(key) == nil {
@@ -77,7 +80,23 @@ func (c *chain) sawVote(voter larkcast.Key, height int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if highest, ok := c.members[voter]; ok {
-		c.members[voter] = max(highest, height)
+		c.members[voter] = voted{max(highest.atAll, height), highest.forBlock}
+	}
+}
+
+// judgeVote also notes a vote for a block. The inbox would be too late for that, since it waits while a block is executed.
+func (c *chain) judgeVote(v larkcast.Vote) larkcast.Verdict {
+	if height, ok := heightOfBlockVote(v.Data); ok {
+		c.sawBlockVote(v.Voter, height)
+	}
+	return judgeVote(v)
+}
+
+func (c *chain) sawBlockVote(voter larkcast.Key, height int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if highest, ok := c.members[voter]; ok {
+		c.members[voter] = voted{highest.atAll, max(highest.forBlock, height)}
 	}
 }
 
@@ -87,7 +106,7 @@ func (c *chain) unheard(self larkcast.Key) addresses {
 	defer c.mu.Unlock()
 	silent := addresses{}
 	for key, highest := range c.members {
-		if key != self && highest < max(1, c.height-2) {
+		if key != self && highest.atAll < max(1, c.height-2) {
 			silent[[crypto.AddressSize]byte(ed25519.PubKey(key[:]).Address())] = true
 		}
 	}
@@ -98,14 +117,26 @@ func (c *chain) unheard(self larkcast.Key) addresses {
 func (c *chain) frontier() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.reached(c.height, func(v voted) int64 { return v.atAll })
+}
+
+// proposed returns the highest height that this node has decided, or at which over a third of the power has voted for a block.
+func (c *chain) proposed() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.reached(c.height-1, func(v voted) int64 { return v.forBlock })
+}
+
+// reached returns the greater of least and the height of over a third of the power. It is called with mu held.
+func (c *chain) reached(least int64, heightOf func(voted) int64) int64 {
 	if c.height == 0 {
 		return 0
 	}
 	type claim struct{ height, power int64 }
 	var ahead []claim
 	for _, v := range c.sets[1].Validators {
-		if key, _ := keyOf(v.PubKey); c.members[key] > c.height {
-			ahead = append(ahead, claim{c.members[key], v.VotingPower})
+		if key, _ := keyOf(v.PubKey); heightOf(c.members[key]) > least {
+			ahead = append(ahead, claim{heightOf(c.members[key]), v.VotingPower})
 		}
 	}
 	slices.SortFunc(ahead, func(a, b claim) int { return cmp.Compare(b.height, a.height) })
@@ -115,20 +146,20 @@ func (c *chain) frontier() int64 {
 			return a.height
 		}
 	}
-	return c.height
+	return least
 }
 
 // lags reports whether the chain has decided a height beyond the one that this node is at.
 func (n *Node) lags() bool { return n.chain.frontier() > n.chain.current()+1 }
 
-// judgeProposal rejects a block that is out of turn, and defers one for a height that the chain has not reached.
-// A node that lags cannot tell whose turn it is. It accepts, so that it still relays and has the blocks when it gets there.
+// judgeProposal rejects a block that is out of turn. At other heights than its own the node cannot tell, and accepts.
+// To defer a height that the chain has not reached would hold up all of the key's later blocks, as after a relaunch.
 func (c *chain) judgeProposal(b larkcast.Block) larkcast.Verdict {
 	at, ok := parseLabel(b.Label)
 	if !ok {
 		return larkcast.Reject
 	}
-	if frontier := c.frontier(); frontier == 0 || at.height-1 > frontier {
+	if c.current() == 0 {
 		return larkcast.NotYet
 	}
 	set := c.validators(at.height)

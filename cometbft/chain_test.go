@@ -10,9 +10,10 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
-func TestProposalsAreJudgedByTurnAndByHowFarTheVotesHaveCome(t *testing.T) {
+func TestProposalsAreJudgedByTurnWhereThatIsKnown(t *testing.T) {
 	first, _ := types.RandValidatorSet(4, 10)
 	sets := map[int64]*types.ValidatorSet{9: first}
 	for height := int64(10); height < 14; height++ {
@@ -39,12 +40,36 @@ func TestProposalsAreJudgedByTurnAndByHowFarTheVotesHaveCome(t *testing.T) {
 	want(larkcast.Reject, "11/1", 11)
 	want(larkcast.Reject, "ten", 10)
 
-	c.sawVote(proposerOf(sets[9]), math.MaxInt64)
-	c.sawVote(larkcast.Key{1}, math.MaxInt64)
-	want(larkcast.NotYet, "12/0", 12) // a quarter of the power may lie
-	c.sawVote(proposerOf(sets[10]), 50)
-	want(larkcast.Accept, "51/0", 12)
-	want(larkcast.NotYet, "52/0", 12)
+	want(larkcast.Accept, "52/0", 12)
+}
+
+func TestAThirdOfThePowerShowsHowFarTheChainHasCome(t *testing.T) {
+	set, _ := types.RandValidatorSet(4, 10)
+	var c chain
+	c.enter(state.State{LastBlockHeight: 9, LastValidators: set, Validators: set, NextValidators: set})
+	want := func(frontier, proposed int64) {
+		t.Helper()
+		if c.frontier() != frontier || c.proposed() != proposed {
+			t.Errorf("the heights are %d and %d, want %d and %d", c.frontier(), c.proposed(), frontier, proposed)
+		}
+	}
+	first, _ := keyOf(set.Validators[0].PubKey)
+	second, _ := keyOf(set.Validators[1].PubKey)
+	vote := func(voter larkcast.Key, height int64, block []byte) {
+		pieces, err := encodeVote(&types.Vote{Height: height, BlockID: types.BlockID{Hash: block}, Extension: make([]byte, 2*larkcast.MaxVoteSize)})
+		nodetest.Must(t, err)
+		for _, piece := range pieces {
+			c.judgeVote(larkcast.Vote{Voter: voter, Data: piece})
+		}
+		c.sawVote(voter, height)
+	}
+	vote(first, math.MaxInt64, []byte("a block"))
+	vote(larkcast.Key{1}, math.MaxInt64, []byte("a block"))
+	want(10, 9) // a quarter of the power may lie
+	vote(second, 50, []byte("a block"))
+	want(50, 50)
+	vote(second, 51, nil)
+	want(51, 50) // after a vote for nil, the height's block is still to be made
 }
 
 func TestValidatorKeysThatLarkcastRefusesAreLeftOut(t *testing.T) {

@@ -1,7 +1,6 @@
 package cometbft
 
 import (
-	"maps"
 	"sync"
 	"time"
 
@@ -11,13 +10,32 @@ import (
 // topicMemory is how long a topic takes equal bytes only once.
 const topicMemory = 2 * time.Minute
 
-// committed is the transactions that the chain has committed within topicMemory. The mempool's cache cannot tell:
-// it drops those that fail, it overflows, and a restart empties it.
+// The index has the blocks of topicMemory, and earlier ones until it reaches one of these bounds.
+const (
+	maxIndexedTxs    = 1 << 19
+	maxIndexedBytes  = 256 << 20
+	maxIndexedBlocks = 1 << 16
+)
+
+// maxUnreadBlocks is how many new blocks the index reads in order to keep what it has. After more it begins anew at the top.
+const maxUnreadBlocks = 256
+
+// committed is an index of the transactions in the last blocks, which goes back as far as it is asked to.
+// The mempool's cache cannot stand in for it: that drops those that fail, it overflows, and it has no heights.
 type committed struct {
-	mu     sync.Mutex
-	height int64          // of the last block that was read
-	txs    map[txID]int64 // until when, in Unix seconds
-	swept  time.Time
+	mu      sync.Mutex
+	top     int64
+	blocks  map[int64]indexedBlock // up to top, with no gap
+	heights map[txID]int64         // of each transaction's last block
+	txs     int
+	bytes   int
+}
+
+type indexedBlock struct {
+	txs   []txID
+	bytes int
+	// A block's own time is that of its parent's commit. So the top one counts as committed when it was read.
+	committed, parentCommitted time.Time
 }
 
 // txID is half of a transaction's key.
@@ -33,45 +51,105 @@ type blockStore interface {
 	LoadBlock(height int64) *types.Block
 }
 
-// read takes in the blocks that were stored since the last call, and those that are stored meanwhile: a first call can take seconds.
-func (c *committed) read(blocks blockStore) {
+// sighting is the last block that has a transaction, if one was found, and the height up to which the search went.
+type sighting struct {
+	height, top int64
+	committed   time.Time
+}
+
+// above looks for a transaction in the blocks above a height. It may find it in an earlier one too.
+func (c *committed) above(store blockStore, tx types.Tx, height int64) sighting {
+	return c.find(store, idOf(tx), func() bool { return c.floor() > height && !fillsIndex(len(c.blocks), c.txs, c.bytes) })
+}
+
+// lately looks for a transaction in the blocks of topicMemory. It may find it in an earlier one too.
+func (c *committed) lately(store blockStore, tx types.Tx) sighting {
+	return c.find(store, idOf(tx), func() bool { return len(c.blocks) == 0 || time.Since(c.first().parentCommitted) < topicMemory })
+}
+
+// find reads earlier blocks while they are wanted, and then those that were stored meanwhile: a first call can take seconds.
+func (c *committed) find(store blockStore, id txID, wantsEarlier func() bool) sighting {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.txs == nil {
-		c.txs = map[txID]int64{}
+	if top := store.Height(); c.heights == nil || top-c.top > maxUnreadBlocks {
+		c.reset(top)
 	}
-	if now := time.Now(); now.Sub(c.swept) > topicMemory/8 {
-		c.swept = now
-		maps.DeleteFunc(c.txs, func(_ txID, until int64) bool { return until < now.Unix() })
+	c.readLater(store)
+	c.trim()
+	c.readEarlier(store, wantsEarlier)
+	c.readLater(store)
+	found := sighting{height: c.heights[id], top: c.top}
+	if found.height > 0 {
+		found.committed = c.blocks[found.height].committed
 	}
-	for top := blocks.Height(); top != c.height; top = blocks.Height() {
-		c.readUpTo(top, blocks)
+	return found
+}
+
+// floor returns the height just below the first indexed block.
+func (c *committed) floor() int64 { return c.top - int64(len(c.blocks)) }
+
+func (c *committed) first() indexedBlock { return c.blocks[c.floor()+1] }
+
+func fillsIndex(blocks, txs, bytes int) bool {
+	return blocks >= maxIndexedBlocks || txs >= maxIndexedTxs || bytes >= maxIndexedBytes
+}
+
+func (c *committed) reset(top int64) {
+	c.top, c.blocks, c.heights, c.txs, c.bytes = top, map[int64]indexedBlock{}, map[txID]int64{}, 0, 0
+}
+
+func (c *committed) readLater(store blockStore) {
+	for c.top < store.Height() {
+		block := store.LoadBlock(c.top + 1)
+		if block == nil { // it is pruned, or below a snapshot
+			c.reset(store.Height())
+			return
+		}
+		if parent := c.blocks[c.top]; block.Time.Before(parent.committed) {
+			parent.committed = block.Time
+			c.blocks[c.top] = parent
+		}
+		c.top++
+		c.add(block, c.top, time.Now())
 	}
 }
 
-// readUpTo is called with mu held.
-func (c *committed) readUpTo(top int64, blocks blockStore) {
-	now := time.Now()
-	for height, at := top, now; height > c.height && now.Sub(at) < topicMemory; height-- {
-		block := blocks.LoadBlock(height)
+func (c *committed) readEarlier(store blockStore, wanted func() bool) {
+	for c.floor() > 0 && wanted() {
+		block, at := store.LoadBlock(c.floor()), time.Now()
 		if block == nil {
-			break
+			return
 		}
-		for _, tx := range block.Txs {
-			if id, until := idOf(tx), at.Add(topicMemory).Unix(); c.txs[id] < until {
-				c.txs[id] = until
+		if len(c.blocks) > 0 {
+			at = c.first().parentCommitted
+		}
+		c.add(block, c.floor(), at)
+	}
+}
+
+func (c *committed) add(block *types.Block, height int64, at time.Time) {
+	b := indexedBlock{txs: make([]txID, len(block.Txs)), committed: at, parentCommitted: block.Time}
+	for i, tx := range block.Txs {
+		id := idOf(tx)
+		b.txs[i], c.heights[id] = id, max(c.heights[id], height)
+		b.bytes += len(tx)
+	}
+	c.blocks[height], c.txs, c.bytes = b, c.txs+len(b.txs), c.bytes+b.bytes
+}
+
+// trim leaves the index full, so that no search reads a block again that the last one has dropped.
+func (c *committed) trim() {
+	for {
+		first := c.first()
+		if !fillsIndex(len(c.blocks)-1, c.txs-len(first.txs), c.bytes-first.bytes) || time.Since(first.committed) < topicMemory {
+			return
+		}
+		for _, id := range first.txs {
+			if c.heights[id] == c.floor()+1 {
+				delete(c.heights, id)
 			}
 		}
-		if block.Time.Before(at) { // a block's time is that of its parent's commit
-			at = block.Time
-		}
+		delete(c.blocks, c.floor()+1)
+		c.txs, c.bytes = c.txs-len(first.txs), c.bytes-first.bytes
 	}
-	c.height = top
-}
-
-func (c *committed) has(tx []byte) bool {
-	id := idOf(tx)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.txs[id] >= time.Now().Unix()
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/cometbft"
 	"github.com/larkcast/larkcast/cometbft/internal/testnet"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -164,16 +163,23 @@ func wiped(t *testing.T) *embedded {
 	return e
 }
 
-func TestARelaunchFromTheSameGenesisFileIsNoticed(t *testing.T) {
-	knownbug.Expect(t, "it has started on the old chain's proposals")
-	e := wiped(t)
-	must(t, os.WriteFile(e.config.Comet.PrivValidatorStateFile(), []byte(`{"height": "0"}`), 0o600))
-	node, err := cometbft.Start(e.ctx, e.config)
-	if err == nil {
-		defer node.Close()
-		t.Fatal("it has started on the old chain's proposals")
-	} else if !errors.Is(err, larkcast.ErrInvalid) {
-		t.Fatal(err)
+// The new node must get the new run's proposals by broadcast, though those of the old one come first and are for heights far ahead.
+func TestARelaunchFromTheSameGenesisFileSilencesNoValidatorWithANewDisk(t *testing.T) {
+	c := newChain(t, 4, 0)
+	for _, n := range c.nodes {
+		n.Comet.Consensus.TimeoutCommit = 10 * time.Millisecond
+	}
+	c.start(0, 1, 2, 3)
+	old := c.await(0, 100, nil)
+	must(t, c.nodes.Stop())
+	for _, n := range c.nodes {
+		n.Comet.Consensus.TimeoutCommit = 500 * time.Millisecond
+		must(t, n.Reset())
+	}
+	must(t, os.RemoveAll(c.nodes[3].DataDir()))
+	c.start(0, 1, 2, 3)
+	if c.awaitWork(3); c.nodes[0].Last().Height >= old.Height {
+		t.Errorf("the validator was silent until the chain had passed its old height, %d", old.Height)
 	}
 }
 

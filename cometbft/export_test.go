@@ -37,15 +37,23 @@ func SplitNoProposal() {
 	}
 }
 
-// SawVote tells the node that a validator has voted at a height.
-func (n *Node) SawVote(voter larkcast.Key, height int64) { n.chain.sawVote(voter, height) }
-
-// Carriers counts the peers that can take the mempool to the chain.
-func (n *Node) Carriers() int {
-	n.peers.given.mu.Lock()
-	defer n.peers.given.mu.Unlock()
-	return len(n.peers.given.carriers)
+// SawVote tells the node that a validator has voted for a block at a height.
+func (n *Node) SawVote(voter larkcast.Key, height int64) {
+	n.chain.sawVote(voter, height)
+	n.chain.sawBlockVote(voter, height)
 }
+
+// AgeStamps makes the mempool's entries older than a peer of 977975b4 can check.
+func (n *Node) AgeStamps() {
+	n.stamps.mu.Lock()
+	defer n.stamps.mu.Unlock()
+	for _, s := range n.stamps.all {
+		s.at = s.at.Add(-topicMemory)
+	}
+}
+
+// Stamp returns what precedes a transaction with that stamp.
+func Stamp(height int64) string { return string(encodeStamp(height)) }
 
 // TakePassed gives the node a vote as a peer does that it has asked for it.
 func (n *Node) TakePassed(v *types.Vote) error {
@@ -58,7 +66,7 @@ func (n *Node) Swap() { n.peers.refill(true) }
 
 const (
 	CatchUpService, PeerService, LightService = catchUpService, peerService, lightService
+	SilentPeer                                = silentPeer
 	PostField                                 = postField
-	StatusPause                               = statusPause
 	PositionsFile                             = positionsFile
 )

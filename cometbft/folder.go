@@ -18,7 +18,7 @@ import (
 const chainFile = "cometbft-chain"
 
 // claimFolder refuses a folder that has another chain's proposals. Labels name no chain,
-// so a new node would wait for their heights before it took any later proposal of their keys.
+// so a new node would take them for this one's until their keys had proposed again.
 func claimFolder(dir string, genesis *types.GenesisDoc, used bool) error {
 	path, name := filepath.Join(dir, chainFile), genesis.ChainID+" "+genesis.GenesisTime.UTC().Format(time.RFC3339Nano)
 	before, err := os.ReadFile(path)

@@ -1,12 +1,17 @@
 package cometbft_test
 
 import (
-	"bytes"
+	"context"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/blocksync"
 	"github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/mempool"
@@ -14,12 +19,13 @@ import (
 	"github.com/cometbft/cometbft/p2p/conn"
 	blocksyncpb "github.com/cometbft/cometbft/proto/tendermint/blocksync"
 	mempoolpb "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	typespb "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/proxy"
 	"github.com/cosmos/gogoproto/proto"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/cometbft"
 	"github.com/larkcast/larkcast/cometbft/internal/testnet"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -28,7 +34,10 @@ type gossiper struct {
 	*chain
 	key      larkcast.Key
 	channels *conn.MConnection
-	got      chan string // each transaction, after the field of a post if it has that
+	got      chan string // each transaction, after its stamp and the field of a post if it has them
+	telling  sync.Mutex
+	status   func() // answers a request for its height, once it has told one
+	earlier  bool   // it is of 977975b4, and so takes no stamps
 }
 
 func (c *chain) gossiper(node *larkcast.Node) *gossiper {
@@ -41,9 +50,11 @@ func (c *chain) gossiper(node *larkcast.Node) *gossiper {
 	g := &gossiper{chain: c, key: node.Key(), got: make(chan string, 100)}
 	channels := []*conn.ChannelDescriptor{{ID: mempool.MempoolChannel, Priority: 1}, {ID: blocksync.BlocksyncChannel, Priority: 1}}
 	g.channels = conn.NewMConnection(stream, channels, func(channel byte, data []byte) {
+		if m := new(blocksyncpb.Message); channel == blocksync.BlocksyncChannel && m.Unmarshal(data) == nil && m.GetStatusRequest() != nil {
+			g.answer(nil)
+		}
 		if m := new(mempoolpb.Message); channel == mempool.MempoolChannel && m.Unmarshal(data) == nil {
-			rest := bytes.TrimPrefix(data, []byte(cometbft.PostField))
-			g.got <- string(data[:len(data)-len(rest)]) + string(m.GetTxs().Txs[0])
+			g.got <- string(data[:len(data)-m.Size()]) + string(m.GetTxs().Txs[0])
 		}
 	}, nil)
 	g.channels.SetLogger(log.NewNopLogger())
@@ -62,9 +73,25 @@ func (g *gossiper) send(prefix, tx string) {
 	g.write(mempool.MempoolChannel, prefix, &mempoolpb.Txs{Txs: [][]byte{[]byte(tx)}})
 }
 
+// answer gives the peer's height, in a new way from now on unless that is nil.
+func (g *gossiper) answer(status func()) {
+	g.telling.Lock()
+	defer g.telling.Unlock()
+	if status != nil {
+		g.status = status
+	}
+	if g.status != nil {
+		g.status()
+	}
+}
+
 // tell returns once the node knows the peer's height.
 func (g *gossiper) tell(node *cometbft.Node, height int64) {
-	g.write(blocksync.BlocksyncChannel, "", &blocksyncpb.StatusResponse{Height: height})
+	prefix := cometbft.Stamp(height)
+	if g.earlier {
+		prefix = ""
+	}
+	g.answer(func() { g.write(blocksync.BlocksyncChannel, prefix, &blocksyncpb.StatusResponse{Height: height}) })
 	nodetest.Until(g.t, "the node knows the height", func() bool {
 		return slices.ContainsFunc(node.Comet().Switch().Peers().List(), func(p p2p.Peer) bool {
 			return p.RemoteAddr() == larkcast.PeerAddr(g.key) && p.(mempool.PeerState).GetHeight() == height
@@ -102,154 +129,268 @@ func TestAFailedTransactionCanBeSentAgainThroughAPeerThatLags(t *testing.T) {
 	}
 }
 
-func TestPeersAreToldWhichTransactionsCameByTheTopic(t *testing.T) {
+func TestPeersOfTheEarlierReleaseAreToldWhichTransactionsCameByTheTopic(t *testing.T) {
 	e, node, _ := oneOfFour(t)
 	from, to := e.gossiper(e.startPlain(1)), e.gossiper(e.startPlain(2))
+	to.earlier = true
 	to.tell(node, 1)
 	_, err := cometbft.JudgeTransactions(node, e.ctx, []larkcast.Message{{Data: []byte("posted")}})
 	must(t, err)
 	must(t, node.Comet().Mempool().CheckTx([]byte("own"), nil, mempool.TxInfo{}))
 	from.send(cometbft.PostField, "relayed")
 	from.send("", "plain")
-	to.expect(cometbft.PostField+"posted", "own", cometbft.PostField+"relayed", "plain")
+	from.send(cometbft.Stamp(1)+cometbft.PostField, "stamped")
+	to.expect(cometbft.PostField+"posted", "own", cometbft.PostField+"relayed", "plain", cometbft.PostField+"stamped")
 }
 
-func TestANodeThatLagsOffersItsMempoolToAFurtherPeerOnlyOnceItIsLevel(t *testing.T) {
-	e, node, _ := oneOfFour(t)
-	submit := func(tx string) { must(t, node.Comet().Mempool().CheckTx([]byte(tx), nil, mempool.TxInfo{})) }
-	submit("early")
-	first := e.gossiper(e.startPlain(1))
-	first.tell(node, 100)
-	first.expect("early")
-
-	further := e.gossiper(e.startPlain(2))
-	further.tell(node, 100)
-	submit("late")
-	further.expect("late")
-	further.tell(node, 0)
-	further.expect("early", "late")
-
-	level := e.gossiper(e.startPlain(3))
-	level.tell(node, 0)
-	level.expect("early", "late")
+func submit(t *testing.T, node *cometbft.Node, tx string) {
+	must(t, node.Comet().Mempool().CheckTx([]byte(tx), nil, mempool.TxInfo{}))
 }
 
-func TestWhatANodeThatLagsOffersToItsNextPeer(t *testing.T) {
-	for name, want := range map[string]string{
-		"after a private one": "early", "after the loss of all": "late", "that lags too": "late", "after a sudden pause": "late", "one block ahead": "late",
-	} {
-		t.Run(name, func(t *testing.T) {
+// fallBehind has the other validators vote at a height.
+func (e *embedded) fallBehind(node *cometbft.Node, height int64) {
+	for _, n := range e.nodes[1:] {
+		node.SawVote(larkcast.Key(n.Validator.PubKey.Bytes()), height)
+	}
+}
+
+func (g *gossiper) leave(node *cometbft.Node) {
+	must(g.t, g.channels.Stop())
+	nodetest.Until(g.t, "the peer is gone", func() bool { return node.Comet().Switch().Peers().Size() == 0 })
+}
+
+func TestEachPeerGetsTheWholeMempoolInOrderWithTheStampsOfItsFirstOffer(t *testing.T) {
+	for _, scene := range []string{"beside the first", "after a private one", "after the loss of all", "that lags too"} {
+		t.Run(scene, func(t *testing.T) {
 			e, node, _ := oneOfFour(t, func(e *embedded) {
-				if name == "after a private one" {
+				if scene == "after a private one" {
 					e.config.Larkcast.PrivatePeers = []larkcast.Key{e.nodes[1].Key}
 				}
 			})
-			must(t, node.Comet().Mempool().CheckTx([]byte("early"), nil, mempool.TxInfo{}))
-			first, height := e.gossiper(e.startPlain(1)), int64(100)
-			first.tell(node, height)
-			first.expect("early")
-			switch name {
+			submit(t, node, "early")
+			first, height := e.gossiper(e.startPlain(1)), int64(200)
+			first.tell(node, 100)
+			first.send(cometbft.Stamp(50), "relayed")
+			first.expect(cometbft.Stamp(100) + "early")
+			nodetest.Until(t, "the mempool has both", func() bool { return node.Comet().Mempool().Size() == 2 })
+			switch scene {
 			case "after the loss of all":
-				time.Sleep(cometbft.StatusPause)
-				first.tell(node, height+1)
-				fallthrough
-			case "after a sudden pause":
-				must(t, first.channels.Stop())
-				nodetest.Until(t, "the peer is gone", func() bool { return node.Comet().Switch().Peers().Size() == 0 })
+				first.leave(node)
 			case "that lags too":
-				for _, n := range e.nodes[1:] {
-					node.SawVote(larkcast.Key(n.Validator.PubKey.Bytes()), height)
-				}
-				fallthrough
-			case "one block ahead":
+				e.fallBehind(node, 200)
 				height = 1
 			}
 			next := e.gossiper(e.startPlain(2))
 			next.tell(node, height)
-			must(t, node.Comet().Mempool().CheckTx([]byte("late"), nil, mempool.TxInfo{}))
-			next.expect(want)
+			submit(t, node, "late")
+			next.expect(cometbft.Stamp(100)+"early", cometbft.Stamp(50)+"relayed", cometbft.Stamp(200)+"late")
 		})
 	}
 }
 
-// It may never be level, so what a cut can have swallowed must not wait for that.
-func TestANodeThatLaggedBeforeACutOffersItsLastTransactionsAsPosts(t *testing.T) {
-	peerAfterACut(t).expect(cometbft.PostField+"sent", "unsent")
+// The transaction may have failed in a block during the cut. A stamp from before that would make it a repeat.
+func TestWhatIsAcceptedInACutIsStampedAfterIt(t *testing.T) {
+	e, node, _ := oneOfFour(t)
+	peer := e.gossiper(e.startPlain(1))
+	peer.tell(node, 100)
+	peer.answer(func() {})
+	peer.send("", "the last word")
+	nodetest.Until(t, "the node has heard it", func() bool { return node.Comet().Mempool().Size() == 1 })
+	time.Sleep(cometbft.SilentPeer + time.Second)
+	submit(t, node, "resent")
+	time.Sleep(time.Second) // for a node that does not wait to send it
+	peer.tell(node, 200)
+	peer.expect(cometbft.Stamp(200) + "resent")
 }
 
-// Such a peer skips the mark, and the node cannot tell it from one that heeds it.
-func TestANodeThatLaggedBeforeACutRepeatsNothingThroughAnEarlierRelease(t *testing.T) {
-	knownbug.Expect(t, "the peer got")
-	peerAfterACut(t).expect("unsent")
+func TestTheSameMemoryCanBeSubmittedAgain(t *testing.T) {
+	e, node, _ := oneOfFour(t)
+	peer, tx := e.gossiper(e.startPlain(1)), []byte("again")
+	for _, height := range []int64{100, 200} {
+		peer.tell(node, height)
+		must(t, node.Comet().Mempool().CheckTx(tx, nil, mempool.TxInfo{}))
+		peer.expect(cometbft.Stamp(height) + "again")
+		node.Comet().Mempool().Flush()
+	}
 }
 
 // peerAfterACut returns the next peer of a node that lags, has given "sent" to a peer that it then lost, and has since taken "unsent".
-func peerAfterACut(t *testing.T) *gossiper {
+func peerAfterACut(t *testing.T, earlier, long bool) *gossiper {
 	e, node, _ := oneOfFour(t)
-	submit := func(tx string) { must(t, node.Comet().Mempool().CheckTx([]byte(tx), nil, mempool.TxInfo{})) }
-	for _, n := range e.nodes[1:] {
-		node.SawVote(larkcast.Key(n.Validator.PubKey.Bytes()), 100)
-	}
+	e.fallBehind(node, 100)
 	first := e.gossiper(e.startPlain(1))
 	first.tell(node, 100)
-	submit("sent")
-	first.expect("sent")
-	must(t, first.channels.Stop())
-	nodetest.Until(t, "the peer is gone", func() bool { return node.Carriers() == 0 })
-	submit("unsent")
+	submit(t, node, "sent")
+	first.expect(cometbft.Stamp(100) + "sent")
+	first.leave(node)
+	if submit(t, node, "unsent"); long {
+		node.AgeStamps()
+	}
 	next := e.gossiper(e.startPlain(2))
-	next.tell(node, 100)
+	next.earlier = earlier
+	next.tell(node, 300)
 	return next
 }
 
-func TestAServerOfStateSyncCountsAsAWayToTheChain(t *testing.T) {
-	e := embed(t, 1, 3)
-	node := e.run()
-	nodetest.Until(t, "there is a state, which spares the sync", func() bool { return node.Comet().BlockStore().Height() > 1 })
-	must(t, node.Close())
-	s := e.config.Comet.StateSync
-	s.Enable, s.TrustHeight, s.TrustHash = true, 1, strings.Repeat("00", 32)
-	s.RPCServers = []string{e.nodes[1].Key.String(), e.nodes[2].Key.String()}
-	node = e.run()
-	if e.gossiper(e.startPlain(1)).tell(node, 1_000_000); node.Carriers() != 1 {
-		t.Error("it counts as a private peer")
-	}
+func TestANodeThatLaggedBeforeALongCutStampsWhatItHadSent(t *testing.T) {
+	peerAfterACut(t, false, true).expect(cometbft.Stamp(100)+"sent", cometbft.Stamp(300)+"unsent")
 }
 
-// The peer has been silent since before the transaction came, as in a cut.
+func TestANodeThatLaggedBeforeACutOffersItsLastTransactionsAsPosts(t *testing.T) {
+	peerAfterACut(t, true, false).expect(cometbft.PostField+"sent", "unsent")
+}
+
+// Such a peer checks a post against two minutes of blocks, and this cut is longer.
+func TestANodeThatLaggedBeforeACutRepeatsNothingThroughAnEarlierRelease(t *testing.T) {
+	peerAfterACut(t, true, true).expect("unsent")
+}
+
 func TestANodeThatWasLevelOffersWhatItTookInACutBeforeItHasCaughtUp(t *testing.T) {
-	knownbug.Expect(t, "was withheld")
-	e, node, _ := oneOfFour(t)
-	lost := e.gossiper(e.startPlain(1))
-	lost.tell(node, 0)
-	nodetest.Until(t, "the peer is heard", func() bool { return node.Carriers() == 1 })
-	time.Sleep(2 * cometbft.StatusPause)
-	must(t, node.Comet().Mempool().CheckTx([]byte("accepted"), nil, mempool.TxInfo{}))
-	must(t, lost.channels.Stop())
-	nodetest.Until(t, "the peer is gone", func() bool { return node.Carriers() == 0 })
-	e.gossiper(e.startPlain(2)).expectFromFarAhead(node, "accepted")
+	withBothReleases(t, func(e *embedded, node *cometbft.Node) {
+		lost := e.gossiper(e.startPlain(1))
+		lost.tell(node, 0)
+		submit(e.t, node, "accepted")
+		lost.expect(cometbft.Stamp(0) + "accepted") // which the cut swallows
+		lost.leave(node)
+	})
 }
 
 func TestANodeThatLagsOffersWhatOnlyAPeerThatLagsHasHad(t *testing.T) {
-	knownbug.Expect(t, "was withheld")
-	e, node, _ := oneOfFour(t)
-	for _, n := range e.nodes[1:] {
-		node.SawVote(larkcast.Key(n.Validator.PubKey.Bytes()), 100)
-	}
-	lagging := e.gossiper(e.startPlain(1))
-	lagging.tell(node, 1)
-	must(t, node.Comet().Mempool().CheckTx([]byte("accepted"), nil, mempool.TxInfo{}))
-	lagging.expect("accepted")
-	e.gossiper(e.startPlain(2)).expectFromFarAhead(node, "accepted")
+	withBothReleases(t, func(e *embedded, node *cometbft.Node) {
+		e.fallBehind(node, 50)
+		lagging := e.gossiper(e.startPlain(1))
+		lagging.tell(node, 1)
+		submit(e.t, node, "accepted")
+		lagging.expect(cometbft.Stamp(50) + "accepted")
+	})
 }
 
-// expectFromFarAhead tells a height far above the node's, and wants a transaction, as a post or not, before a later one.
-func (g *gossiper) expectFromFarAhead(node *cometbft.Node, tx string) {
-	g.t.Helper()
-	g.tell(node, 100)
-	must(g.t, node.Comet().Mempool().CheckTx([]byte("late"), nil, mempool.TxInfo{}))
-	nodetest.Until(g.t, "the peer gets a transaction", func() bool { return len(g.got) > 0 })
-	if got := strings.TrimPrefix(<-g.got, cometbft.PostField); got != tx {
-		g.t.Fatalf("%q was withheld, and %q passed it", tx, got)
+// withBothReleases has a peer from far ahead join after a scene. It must get "accepted" before a later transaction.
+func withBothReleases(t *testing.T, scene func(*embedded, *cometbft.Node)) {
+	t.Parallel()
+	for name, earlier := range map[string]bool{"this release": false, "977975b4": true} {
+		t.Run(name, func(t *testing.T) {
+			e, node, _ := oneOfFour(t)
+			scene(e, node)
+			g := e.gossiper(e.startPlain(2))
+			g.earlier = earlier
+			g.tell(node, 100)
+			submit(t, node, "late")
+			nodetest.Until(t, "the peer gets a transaction", func() bool { return len(g.got) > 0 })
+			if got := <-g.got; !strings.HasSuffix(got, "accepted") {
+				t.Errorf("the transaction was withheld, and %q passed it", got)
+			}
+		})
+	}
+}
+
+// The cache has no room, and the validator has restarted, so only its blocks can tell.
+func TestTheReceiverDropsWhatIsCommittedAboveItsStampAndNothingElse(t *testing.T) {
+	for _, key := range []string{"sound", "validator/nobody"} {
+		t.Run(key, func(t *testing.T) {
+			c := planChain(t, 2, testnet.Plan{Validators: 1})
+			c.nodes[0].Comet.Mempool.CacheSize = 0
+			c.start(0)
+			c.await(0, 1, nil)
+			lagging := c.plain(1)
+			c.submit(0, key+"=1")
+			first, err := c.nodes[0].Await(c.ctx, 1, func(commit testnet.Commit) bool { return commit.Transactions > 0 })
+			must(t, err)
+			must(t, c.nodes.Stop())
+			c.start(0)
+			c.await(0, 1, nil)
+			peer := c.gossiper(lagging)
+			peer.send(cometbft.Stamp(first.Height-1), key+"=1")
+			peer.send(cometbft.Stamp(0), "between=1")
+			peer.send(cometbft.Stamp(first.Height), key+"=1")
+			peer.send(cometbft.Stamp(0), "last=1")
+			c.awaitValue(0, "last", "1")
+			if got := c.committed(0); !slices.Equal(got, []string{key, "between", key, "last"}) {
+				t.Errorf("the chain has %v", got)
+			}
+		})
+	}
+}
+
+func TestATransactionOfTheLargestSizeHasRoomForItsStamp(t *testing.T) {
+	e, node, _ := oneOfFour(t)
+	e.gossiper(e.startPlain(1)).send(cometbft.Stamp(math.MaxInt64)+cometbft.PostField, strings.Repeat("x", e.config.Comet.Mempool.MaxTxBytes))
+	nodetest.Until(t, "the mempool has it", func() bool { return node.Comet().Mempool().Size() == 1 })
+}
+
+// nonceApp takes "next" only once it has committed a block, which waits for the test.
+type nonceApp struct {
+	abci.BaseApplication
+	executing, finish chan struct{}
+	committed         atomic.Bool
+}
+
+func (a *nonceApp) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	if string(r.Tx) == "next" && !a.committed.Load() {
+		return &abci.ResponseCheckTx{Code: 1}, nil
+	}
+	return &abci.ResponseCheckTx{}, nil
+}
+
+func (a *nonceApp) FinalizeBlock(ctx context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	close(a.executing)
+	<-a.finish
+	return a.BaseApplication.FinalizeBlock(ctx, r)
+}
+
+func (a *nonceApp) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	a.committed.Store(true)
+	return &abci.ResponseCommit{}, nil
+}
+
+func TestTheNonceAfterARepeatWaitsForTheBlockThatIsBeingExecuted(t *testing.T) {
+	app := &nonceApp{executing: make(chan struct{}), finish: make(chan struct{})}
+	e, node, state := oneOfFour(t, func(e *embedded) { e.config.App = proxy.NewConnSyncLocalClientCreator(app) })
+	peer := e.gossiper(e.startPlain(1))
+	e.decideFirst(node, state, typespb.PrecommitType)
+	<-app.executing
+	peer.send(cometbft.Stamp(0), "decided")
+	peer.send(cometbft.Stamp(0), "next")
+	time.Sleep(time.Second) // for a node that does not wait to refuse it
+	close(app.finish)
+	nodetest.Until(t, "the mempool has only the next one", func() bool {
+		txs := node.Comet().Mempool().ReapMaxTxs(-1)
+		return len(txs) == 1 && string(txs[0]) == "next"
+	})
+}
+
+// countingApp takes the numbers from 0 on, each only after the one before it.
+type countingApp struct {
+	abci.BaseApplication
+	next int
+}
+
+func (a *countingApp) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	if string(r.Tx) != strconv.Itoa(a.next) {
+		return &abci.ResponseCheckTx{Code: 1}, nil
+	}
+	a.next++
+	return &abci.ResponseCheckTx{}, nil
+}
+
+// All peers offer the same backlog at once, as when a partition heals.
+func TestNoncesThatComeFromSeveralPeersAtOnceKeepTheirOrder(t *testing.T) {
+	e, node, _ := oneOfFour(t, func(e *embedded) { e.config.App = proxy.NewLocalClientCreator(&countingApp{}) })
+	peers := []*gossiper{e.gossiper(e.startPlain(1)), e.gossiper(e.startPlain(2)), e.gossiper(e.startPlain(3))}
+	const count = 4000
+	var sending sync.WaitGroup
+	for _, peer := range peers {
+		sending.Go(func() {
+			for i := range count {
+				peer.send(cometbft.Stamp(0), strconv.Itoa(i))
+			}
+		})
+	}
+	sending.Wait()
+	nodetest.Until(t, "the mempool has them all", func() bool { return node.Comet().Mempool().Size() == count })
+	for i, tx := range node.Comet().Mempool().ReapMaxTxs(-1) {
+		if string(tx) != strconv.Itoa(i) {
+			t.Fatalf("number %s is in place %d", []byte(tx), i)
+		}
 	}
 }

@@ -156,11 +156,20 @@ func (in *inbox) pass(from positions, reached larkcast.Position, b larkcast.Bloc
 	if at.height > 0 && at.height < in.chain.current() {
 		in.count(&in.stats.Stale, 1)
 	}
-	in.enqueue(func() {
-		queue, dropped := push(in.proposals[reached.Producer], &proposal{turn: at, id: b.BlockID, reached: reached}, maxWaitingProposals)
-		in.proposals[reached.Producer] = queue
-		in.count(&in.stats.Dropped, dropped)
-	})
+	in.enqueue(func() { in.addProposal(&proposal{turn: at, id: b.BlockID, reached: reached}) })
+}
+
+// addProposal voids the key's earlier proposals for later heights. A validator's heights only fall when its chain is launched again.
+func (in *inbox) addProposal(p *proposal) {
+	queue := in.proposals[p.reached.Producer]
+	for _, earlier := range queue {
+		if p.height > 0 && earlier.height > p.height && earlier.id.Seq < p.id.Seq {
+			earlier.turn = turn{}
+		}
+	}
+	queue, dropped := push(queue, p, maxWaitingProposals)
+	in.proposals[p.reached.Producer] = queue
+	in.count(&in.stats.Dropped, dropped)
 }
 
 func (in *inbox) addVote(v larkcast.Vote) {
@@ -259,13 +268,14 @@ func (in *inbox) release(height int64) {
 }
 
 // giveProposals gives consensus the round's first proposal, and the block that the votes have chosen, of whatever round.
+// In the node's own turn consensus proposes, and a stored proposal may be from before a relaunch.
 func (in *inbox) giveProposals(rs *cstypes.RoundState) error {
 	if rs.Proposal != nil && rs.ProposalBlock != nil {
 		return nil
 	}
 	now, proposer := turn{rs.Height, rs.Round}, proposerOf(rs.Validators)
 	opens := func(p *proposal) bool {
-		return p.turn == now && p.id.Producer == proposer && rs.Proposal == nil && in.offered != now
+		return p.turn == now && p.id.Producer == proposer && proposer != in.key && rs.Proposal == nil && in.offered != now
 	}
 	mayFit := func(p *proposal) bool {
 		if !lacksBlock(rs) && rs.Proposal == nil && in.offered == now && in.shared != nil { // consensus has yet to take its first share

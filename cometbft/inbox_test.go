@@ -99,3 +99,20 @@ func TestAProposalThatIsLargerThanABlockComesInShares(t *testing.T) {
 		t.Error("a share with a false part has passed")
 	}
 }
+
+func TestALowerHeightVoidsTheKeysEarlierProposals(t *testing.T) {
+	in := inbox{Node: &Node{}, proposals: map[larkcast.Key][]*proposal{}}
+	for _, p := range []struct {
+		seq    uint64
+		height int64
+	}{{1, 1}, {2, 5}, {3, 9}, {4, 1}, {5, 5}, {6, 0}, {2, 4}} { // the last two are no proposal, and a late sibling
+		in.addProposal(&proposal{turn: turn{height: p.height}, id: larkcast.BlockID{Seq: p.seq}})
+	}
+	var heights []int64
+	for _, p := range in.proposals[larkcast.Key{}] {
+		heights = append(heights, p.height)
+	}
+	if want := []int64{1, 0, 0, 1, 5, 0, 4}; !slices.Equal(heights, want) {
+		t.Errorf("the heights are %v, want %v", heights, want)
+	}
+}

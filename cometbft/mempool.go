@@ -13,7 +13,7 @@ import (
 )
 
 // Topic is the way into the mempools for Larkcast nodes that do not run CometBFT, with one transaction in each message.
-// Between mempools, CometBFT's own reactor carries transactions, since it keeps their order and offers none that is committed.
+// Between mempools, CometBFT's own reactor carries transactions, since it keeps their order.
 const Topic = "cometbft.txs.1"
 
 // takeTransactions subscribes once the node can tell what has been committed lately, which the topic may still offer.
@@ -57,12 +57,12 @@ func (n *Node) judgeTransactions(ctx context.Context, batch []larkcast.Message) 
 	}
 	results := make(chan result, len(batch))
 	for i, m := range batch {
-		fresh := n.freshPosts(m.Data)
-		if len(fresh) == 0 {
+		tx := slices.Clone(m.Data)
+		if !n.admitPost(tx) {
 			results <- result{i, larkcast.Reject}
 			continue
 		}
-		err := n.comet.Mempool().CheckTx(fresh[0], func(r *abci.ResponseCheckTx) {
+		err := n.comet.Mempool().CheckTx(tx, func(r *abci.ResponseCheckTx) {
 			if r.IsOK() {
 				results <- result{i, larkcast.Accept}
 			} else {

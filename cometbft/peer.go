@@ -13,6 +13,7 @@ import (
 	"github.com/cometbft/cometbft/libs/service"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/conn"
+	blocksyncpb "github.com/cometbft/cometbft/proto/tendermint/blocksync"
 	mempoolpb "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	"github.com/cometbft/cometbft/types"
 	"github.com/cosmos/gogoproto/proto"
@@ -36,7 +37,9 @@ type streamPeer struct {
 	metrics  *p2p.Metrics
 	channels *conn.MConnection
 	height   atomic.Int64
-	backlog  backlog
+	told     atomic.Pointer[time.Time] // when it last told its height
+	stamping atomic.Bool               // it takes stamps, as 977975b4 does not
+	offer    func(*streamPeer, types.Tx) (prefix []byte, due bool)
 	unheard  atomic.Pointer[addresses] // the validators whose votes it asks for
 	removed  atomic.Bool
 	supplies atomic.Bool // it has sent a snapshot or a block
@@ -75,13 +78,16 @@ func (p *streamPeer) send(e p2p.Envelope, write func(byte, []byte) bool) bool {
 		return true
 	}
 	var prefix []byte
-	if m, ok := e.Message.(*mempoolpb.Txs); ok && len(m.Txs) == 1 { // the reactor sends no batches
-		tx, held, skip := p.backlog.admit(m.Txs[0])
-		if held {
-			return skip
+	switch m := e.Message.(type) {
+	case *blocksyncpb.StatusResponse:
+		prefix = encodeStamp(m.Height)
+	case *mempoolpb.Txs:
+		if told := p.told.Load(); told == nil || time.Since(*told) > silentPeer { // the reactor tries again
+			return false
 		}
-		if isPost(tx) {
-			prefix = []byte(postField)
+		var due bool
+		if prefix, due = p.offer(p, m.Txs[0]); !due { // the reactor sends no batches
+			return true
 		}
 	}
 	data, err := marshal(e.Message)

@@ -1,7 +1,6 @@
 package cometbft
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/cometbft/cometbft/blocksync"
 	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/conn"
 	blocksyncpb "github.com/cometbft/cometbft/proto/tendermint/blocksync"
@@ -27,6 +27,9 @@ const (
 	peerService = "cometbft.peer.1"
 	// statusPause is how often peers are asked for their heights, besides after each block.
 	statusPause = 2 * time.Second
+	// silentPeer is how long after its last height a peer is still offered transactions.
+	// What a node accepts in a cut then leaves afterwards, with a stamp from then.
+	silentPeer = 2 * statusPause
 	// A node that is short of peers searches at pauses that double between these.
 	minSearchPause, maxSearchPause = 250 * time.Millisecond, 8 * time.Second
 	// Peers are swapped about once a minute. Otherwise the sides of a long partition would keep to themselves after it.
@@ -43,8 +46,10 @@ type peers struct {
 	reactors []p2p.Reactor
 	channels []*conn.ChannelDescriptor
 	owners   []p2p.Reactor // of each channel, and nil for that of votes
-	given    given
 	joining  sync.Mutex
+	// checking lets one peer's transaction into the mempool at a time. CometBFT caches, checks and appends in separate steps,
+	// so of two peers with the same backlog one could overtake the other, and swap or lose two nonces.
+	checking sync.Mutex
 }
 
 func (n *Node) connectPeers(limits *config.P2PConfig) error {
@@ -54,6 +59,9 @@ func (n *Node) connectPeers(limits *config.P2PConfig) error {
 		if r := n.comet.Switch().Reactor(name); r != nil { // a node may have no mempool
 			ps.reactors = append(ps.reactors, r)
 			for _, channel := range r.GetChannels() {
+				if channel.ID == mempool.MempoolChannel {
+					channel.RecvMessageCapacity += maxStampSize
+				}
 				ps.channels, ps.owners = append(ps.channels, channel), append(ps.owners, r)
 			}
 		}
@@ -158,8 +166,7 @@ func (ps *peers) keep(stream larkcast.PeerConn, outbound bool) {
 		},
 		func(cause any) { offer(broken, cause) }, settings)
 	p.channels.SetLogger(ps.log.With("peer", p.key))
-	p.backlog.txs, p.backlog.waiting = ps.given.offered(ps.pool)
-	p.backlog.mark = ps.marked
+	p.offer = ps.offerTx
 	if !ps.join(p) {
 		return
 	}
@@ -171,7 +178,6 @@ func (ps *peers) keep(stream larkcast.PeerConn, outbound bool) {
 	case <-p.Quit(): // a reactor or a swap has removed it
 	}
 	ps.leave(p)
-	ps.given.left(p, ps.pool)
 }
 
 func (ps *peers) join(p *streamPeer) bool {
@@ -234,15 +240,18 @@ func (ps *peers) receive(p *streamPeer, channel byte, data []byte) (err error) {
 	case *blocksyncpb.StatusRequest:
 		p.unheard.Store(new(decodeUnheard(data)))
 	case *blocksyncpb.StatusResponse:
-		ps.heard(p, m.Height)
+		_, _, stamping := decodeStamp(data)
+		p.stamping.Store(stamping)
+		p.height.Store(m.Height)
+		p.told.Store(new(time.Now()))
 	case *blocksyncpb.BlockResponse, *statesyncpb.SnapshotsResponse:
 		p.supplies.Store(true)
 	case *mempoolpb.Txs:
-		if bytes.HasPrefix(data, []byte(postField)) {
-			if m.Txs = ps.freshPosts(m.Txs...); len(m.Txs) == 0 {
-				return nil
-			}
+		if m.Txs = slices.DeleteFunc(m.Txs, func(tx []byte) bool { return !ps.admitOffered(tx, data) }); len(m.Txs) == 0 {
+			return nil
 		}
+		ps.checking.Lock()
+		defer ps.checking.Unlock()
 	}
 	ps.owners[i].Receive(p2p.Envelope{Src: p, ChannelID: channel, Message: m})
 	return nil

@@ -35,14 +35,6 @@ type txMemory struct {
 	length int
 }
 
-// has reports whether this very entry was in the mempool, and not just equal bytes.
-func (v *poolView) has(tx types.Tx) (found bool) {
-	if len(tx) > 0 {
-		_, found = v.ids[txMemory{&tx[0], len(tx)}]
-	}
-	return found
-}
-
 func newPool() *pool {
 	p := &pool{}
 	p.last.Store(&poolView{})

@@ -9,7 +9,6 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/cometbft"
 	"github.com/larkcast/larkcast/cometbft/internal/testnet"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -81,9 +80,7 @@ func TestAPeerBringsNoTransactionFromItsRPCBackAfterARestart(t *testing.T) {
 	sendAroundARestart(t, "", false)
 }
 
-// Such a node starts with an empty cache, as on CometBFT's own layer.
 func TestAPeerBringsNoTransactionBackToARestartedNodeThatDiscardsResults(t *testing.T) {
-	knownbug.Expect(t, "the chain has [first first second]")
 	sendAroundARestart(t, "", true)
 }
 

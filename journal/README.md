@@ -144,6 +144,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [api-memory](api-memory.md) | bounding what all clients together can take |
 | [sidecar](sidecar.md) | judges that may be slow, an outside signer, and bans |
 | [cometbft](cometbft.md) † | CometBFT with no other network, and against its own layer at its best |
+| [cometbft-stamps](cometbft-stamps.md) | why the receiver decides which transaction is a repeat |
 | [cometbft-transactions](cometbft-transactions.md) | why a topic is no mempool, and what CometBFT's own reactor costs |
 | [topics](topics.md) | offering and pulling messages, sends against time, ranks for loud posters, receipts, and neighbours that withhold |
 | [streams](streams.md) | QUIC inside the sessions, rates that the receiver grants, and finding providers |

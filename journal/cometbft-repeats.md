@@ -1,5 +1,7 @@
 # Which repeats of a transaction the connector stops
 
+[Stamps](cometbft-stamps.md) have since replaced the rules for further peers, and the mark between nodes that take them.
+
 ## Problem
 
 No transaction may be lost or committed twice where CometBFT's own layer would not do so. That layer lets a user send the bytes of a failed transaction again.

@@ -1,6 +1,6 @@
 # Two nodes that lag withhold what they took in a cut
 
-**Open.** **Found by** an independent tester (a model), on real processes. [The fix for repeats after a pause](reoffers-commit-twice.md) widened it.
+**Fixed** by [stamps](../cometbft-stamps.md), after the attempt below. **Found by** an independent tester (a model), on real processes. [The fix for repeats after a pause](reoffers-commit-twice.md) widened it.
 
 ## How it showed
 
@@ -37,4 +37,4 @@ A fix of both bugs probably needs a new message: the node tells its height with 
 
 ## Test
 
-`TestANodeThatLagsOffersWhatOnlyAPeerThatLagsHasHad` is expected to fail. It passed with the attempt, so a fix must be run on real processes too.
+`TestANodeThatLagsOffersWhatOnlyAPeerThatLagsHasHad` failed before. It passed with the attempt too, so the fix was also run on real processes.

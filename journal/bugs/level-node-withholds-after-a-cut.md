@@ -1,6 +1,6 @@
 # A node that was level withholds what it took in a cut, until it has caught up
 
-**Open.** **Found by** an independent tester (a model), on real processes. [The fix for repeats after a pause](reoffers-commit-twice.md) caused it.
+**Fixed** by [stamps](../cometbft-stamps.md), after the attempt below. **Found by** an independent tester (a model), on real processes. [The fix for repeats after a pause](reoffers-commit-twice.md) caused it.
 
 ## How it showed
 
@@ -33,4 +33,4 @@ Not tried: to hold only what came within 2 s of a peer's last word, or to hold o
 
 ## Test
 
-`TestANodeThatWasLevelOffersWhatItTookInACutBeforeItHasCaughtUp` is expected to fail. It passed with the attempt.
+`TestANodeThatWasLevelOffersWhatItTookInACutBeforeItHasCaughtUp` failed before. It passed with the attempt too.

@@ -1,6 +1,6 @@
 # A node that lagged still repeated transactions, and withheld one
 
-**Found by** an independent tester (a model), on real processes, in [the fix for swaps](swaps-commit-twice.md).
+**Found by** an independent tester (a model), on real processes, in [the fix for swaps](swaps-commit-twice.md). [Stamps](../cometbft-stamps.md) have since replaced these rules, and ended what was left.
 
 | case | cause | fix |
 | --- | --- | --- |

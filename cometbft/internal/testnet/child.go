@@ -27,7 +27,10 @@ import (
 	"github.com/larkcast/larkcast/cometbft"
 )
 
-const settingsVariable = "COMETLARK_NODE"
+const (
+	settingsVariable = "COMETLARK_NODE"
+	appFile          = "app.json"
+)
 
 // Settings is all that a node's process is told.
 type Settings struct {
@@ -85,7 +88,7 @@ func RunIfChild() {
 }
 
 func (s Settings) run(ctx context.Context) error {
-	application, err := openApp(filepath.Join(s.Comet.RootDir, "app.json"), s)
+	application, err := openApp(filepath.Join(s.Comet.RootDir, appFile), s)
 	if err != nil {
 		return err
 	}

@@ -161,6 +161,15 @@ func (n *Node) Stop() error {
 	return n.exit
 }
 
+// Reset makes a stopped node forget the chain, as CometBFT's unsafe-reset-all does. Larkcast's folder stays.
+func (n *Node) Reset() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.commits = nil
+	return errors.Join(os.RemoveAll(filepath.Join(n.Comet.RootDir, appFile)), os.RemoveAll(n.Comet.DBDir()), os.Mkdir(n.Comet.DBDir(), 0o700),
+		os.WriteFile(n.Comet.PrivValidatorStateFile(), []byte(`{"height": "0"}`), 0o600))
+}
+
 // Commits returns the blocks that the node's processes have reported.
 func (n *Node) Commits() []Commit {
 	n.mu.Lock()

@@ -173,6 +173,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [trial-on-real-nodes](trial-on-real-nodes.md) | a user's trial of the changes since `f7e2ce67` |
 | [changed-tests](changed-tests.md) | whether the fixes after `87fee5a` weakened a test |
 | [reviewed-tests](reviewed-tests.md) | a second reading of changed tests, and the older loosenings that were undone |
+| [deterministic-ci](deterministic-ci.md) | tests of real nodes in virtual time, CI's jobs side by side, and what still runs in real time |
 | [vector-verifier-review](vector-verifier-review.md) | an independent reading of the verifier: what is proved, argued and only tested |
 | [rare-failures](rare-failures.md) | the causes behind the last failures in sweeps of 36,000 |
 | [wrong-answers](wrong-answers.md) | the last wrong answers in the sweeps, and which were the checker's |

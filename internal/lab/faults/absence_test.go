@@ -74,6 +74,7 @@ func absence(t *testing.T, kind scenario.Kind, away time.Duration) (*faults.Outc
 }
 
 func TestANodeAwayFor59MinutesEndsWhole(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []scenario.Kind{scenario.Kill, scenario.Partition} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()

@@ -13,6 +13,7 @@ import (
 var combined = flag.Uint64("combined", 2, "how many schedules of combined features to run")
 
 func TestNoNodeFailsWhereFeaturesMeet(t *testing.T) {
+	t.Parallel()
 	for seed := range *combined {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

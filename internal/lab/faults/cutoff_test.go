@@ -13,6 +13,7 @@ import (
 
 // Nobody has noticed the partition yet, so the few relays take every member for present.
 func TestFastRelaysThatAreCutOffJustBeforeABlockKeepItsMean(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -31,6 +32,7 @@ func TestFastRelaysThatAreCutOffJustBeforeABlockKeepItsMean(t *testing.T) {
 
 // The few relays push into sessions that have just ended, and must then send the same bytes again on request.
 func TestABlockKeepsItsMeanAsMostNodesRestart(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{18, 24, 47, 232} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

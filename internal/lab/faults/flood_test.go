@@ -154,6 +154,7 @@ func caughtUp(t *testing.T, o *faults.Outcome, since time.Duration, nodes ...int
 
 // With -huge the flood lasts for as long as blocks are kept.
 func TestAFloodOfRequestsForOldBlocksBreaksNoPromise(t *testing.T) {
+	t.Parallel()
 	onlyIfLong(t)
 	const old = 150 * time.Second
 	duration, every := 6*time.Minute, 250*time.Millisecond
@@ -178,6 +179,7 @@ func TestAFloodOfRequestsForOldBlocksBreaksNoPromise(t *testing.T) {
 // A new identity cannot be told from a node that joins, so it is served. The bound on the whole run's
 // upload holds all the same, and a joiner from another subnet is not kept waiting.
 func TestFreshIdentitiesFromEightSubnetsBreakNoPromise(t *testing.T) {
+	t.Parallel()
 	onlyIfLong(t)
 	const waves, stay, subnets = 10, 12 * time.Second, 8
 	for _, identities := range []int{80, 800} {
@@ -210,6 +212,7 @@ func TestFreshIdentitiesFromEightSubnetsBreakNoPromise(t *testing.T) {
 
 // The flood has used up what is free for all before the honest nodes begin to ask.
 func TestNodesCatchUpAmidAFloodOfRequests(t *testing.T) {
+	t.Parallel()
 	onlyIfLong(t)
 	const at, duration = 5 * time.Minute, 8 * time.Minute
 	for name, behind := range map[string]func(*siege) []int{

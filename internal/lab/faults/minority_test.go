@@ -15,6 +15,7 @@ import (
 )
 
 func TestNoNodeBecomesReadyWithoutMostOfTheNetwork(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ nodes, side int }{{10, 4}, {11, 5}, {30, 5}, {30, 14}, {31, 15}, {150, 60}} {
 		for _, after := range []time.Duration{0, 3 * time.Second, 40 * time.Second} {
 			t.Run(fmt.Sprintf("%d of %d after %v", c.side, c.nodes, after), func(t *testing.T) {
@@ -65,6 +66,7 @@ func TestNodesBehindNATDoNotLiftAMinority(t *testing.T) {
 }
 
 func TestARestartNeedsNoOperatorAfterHalfOfTheNodesHaveDied(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{8, 10, 30} {
 		for _, after := range []time.Duration{0, 25 * time.Second} {
 			t.Run(fmt.Sprintf("%d after %v", nodes, after), func(t *testing.T) {

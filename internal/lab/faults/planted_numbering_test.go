@@ -14,6 +14,7 @@ import (
 
 // Each bug is looked for in the random schedules in which a key moves. The one that catches it must pass without it.
 func TestMovingKeysCatchPlantedBugs(t *testing.T) {
+	t.Parallel()
 	onlyIfLong(t)
 	const tries = 400
 	for _, bug := range []struct {

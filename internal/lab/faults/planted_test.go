@@ -55,6 +55,7 @@ var plantedBugs = []struct {
 }
 
 func TestTheScheduleSuiteCatchesPlantedBugs(t *testing.T) {
+	t.Parallel()
 	onlyIfLong(t)
 	const tries = 60
 	for _, bug := range plantedBugs {
@@ -183,6 +184,7 @@ func TestReadinessAfterOnePeerIsCaught(t *testing.T) {
 
 // Each of these bugs needs a scene that random schedules seldom bring, in a network of ten with one bootstrap node.
 func TestShortCutsToReadinessAreCaught(t *testing.T) {
+	t.Parallel()
 	const down, back = 4 * time.Second, 6 * time.Second
 	kill := func(lasting time.Duration, disk scenario.Disk, nodes ...int) plan.Fault {
 		return plan.Fault{Kind: scenario.Kill, At: down, For: lasting, Disk: disk, Nodes: nodes}

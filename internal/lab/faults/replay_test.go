@@ -38,6 +38,7 @@ func replayVotes(trial *faults.Trial, replayer int) {
 
 // The crash comes amid votes, so the replays are still inside the window when the node is back.
 func TestVotesReplayedAfterACrashAreNotDeliveredAgain(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		crash scenario.Kind
 		fsync time.Duration

@@ -39,6 +39,7 @@ func riders(subnets int, seed uint64) *siege {
 
 // Each of them is pushed a copy.
 func TestMembersThatRelayNothingDoNotRaiseTheRunsMean(t *testing.T) {
+	t.Parallel()
 	onlyIfLong(t)
 	for _, subnets := range []int{59, 60} {
 		t.Run(fmt.Sprint(subnets), func(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 // The producer's only replicas are in nobody's table when it starts, so it finds them only among the nodes that
 // its peers have lost. Without that, one seed in nine signs a number again.
 func TestAWipedProducerFindsReplicasThatAreJustBackFromAPartition(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(32) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -24,6 +24,7 @@ func init() {
 
 // The first block comes too soon after the start to have hints.
 func TestLargeStreamedBlocksDoNotMakeAPlainOneLate(t *testing.T) {
+	t.Parallel()
 	onlyIfLong(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(1+seed), func(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 // Links are so fast and most disks
 // so slow that it could feed everybody before anybody else has the block to offer.
 func TestABlockThatWasNeverPushedLoadsNoFewHolders(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		seed   uint64
 		size   int

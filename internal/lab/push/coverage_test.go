@@ -31,6 +31,7 @@ type stripeID struct {
 // any other. So each redirect excuses one more arrival at that relay. So does one over a punched hole,
 // of which the relay may not have heard yet, for one arrival in 200 at most. Nothing else does.
 func TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{2, 3, 4, 7, 20, 66, 130, 300} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
@@ -93,6 +94,7 @@ func TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce(t *testing.T) {
 }
 
 func TestWithNoReroutingAndNoPullLosingAnyOneDelegateCutsOffNobody(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		nodes int
 		size  string

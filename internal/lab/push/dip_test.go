@@ -15,6 +15,7 @@ import (
 
 // Timing decides which seeds show it: see journal/bugs/stale-downlink-claim-loses-votes.md.
 func TestAVoterRefusesNothingOnceAnotherNodesDownlinkHasRecovered(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "casts were refused")
 	const at, lasts = 3 * time.Second, 3 * time.Second
 	for seed := range 24 {

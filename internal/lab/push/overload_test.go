@@ -121,6 +121,7 @@ func TestASurgeDelaysNoBlockByMuchMoreThanItsBacklog(t *testing.T) {
 }
 
 func TestOverloadReachesTheCallerAndTheLinksStayFull(t *testing.T) {
+	t.Parallel()
 	for i, seed := range []string{"seed=1", "seed=2"} {
 		t.Run(seed, func(t *testing.T) {
 			if i > 0 {
@@ -155,6 +156,7 @@ func overload(t *testing.T, seed string) {
 }
 
 func TestNoMinorityOrPartitionThrottlesAProducer(t *testing.T) {
+	t.Parallel()
 	slow := func(nodes []int) plan.Fault {
 		return plan.Fault{Kind: scenario.Degrade, At: 3 * time.Second, Nodes: nodes, Link: link.Conditions{DownMbit: 5}}
 	}

@@ -84,6 +84,7 @@ func (l lan) wantFrom(t *testing.T, from, within time.Duration) {
 }
 
 func TestAPolicerWhoseBurstIsUnderAStripeBreaksNoPromise(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		down       bool
 		pps, burst float64
@@ -105,6 +106,7 @@ func TestAPolicerWhoseBurstIsUnderAStripeBreaksNoPromise(t *testing.T) {
 
 // Each fault comes five times, which uses up the allowances for trains and claims. The load runs throughout.
 func TestThePromisesHoldAgainTenSecondsAfterALinkFaultEnds(t *testing.T) {
+	t.Parallel()
 	all, third := 1.0, 0.33
 	for name, c := range map[string]struct {
 		link.Conditions
@@ -139,6 +141,7 @@ func TestThePromisesHoldAgainTenSecondsAfterALinkFaultEnds(t *testing.T) {
 }
 
 func TestAGuardAgainstFloodsBreaksNoPromise(t *testing.T) {
+	t.Parallel()
 	for seed := range 3 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -151,6 +154,7 @@ func TestAGuardAgainstFloodsBreaksNoPromise(t *testing.T) {
 
 // A train trips these too. The backlog after the bar keeps the limit full for a long time.
 func TestAGuardWithASmallBurstBreaksNoPromise(t *testing.T) {
+	t.Parallel()
 	for _, burst := range []float64{200, 300, 500, 700} {
 		t.Run(fmt.Sprint(burst), func(t *testing.T) {
 			t.Parallel()
@@ -194,6 +198,7 @@ func TestAGuardThatBarsForLongerThanTheWindowLosesNoVotes(t *testing.T) {
 // Each outage begins while a block arrives, as the bar of a guard against floods would.
 // A third into it, the blocks before have shown that it is none. Near its end the node cannot tell.
 func TestOutagesAmidBlocksLeaveASoundDownlinkFast(t *testing.T) {
+	t.Parallel()
 	const outages, apart, lasts = 3, 12 * time.Second, 3500 * time.Millisecond
 	for into, within := range map[time.Duration]time.Duration{40 * time.Millisecond: 200 * time.Millisecond, 46 * time.Millisecond: 1500 * time.Millisecond} {
 		t.Run(into.String(), func(t *testing.T) {
@@ -289,6 +294,7 @@ func TestAnOutageLeavesRoomForVotesThatBeginLater(t *testing.T) {
 }
 
 func TestThePromisesHoldAgainTenSecondsAfterACutEnds(t *testing.T) {
+	t.Parallel()
 	const end = 40 * time.Second
 	for _, oneWay := range []bool{false, true} {
 		for side := 1; side <= 3; side++ {

@@ -56,6 +56,7 @@ func behindTightSentries(t *testing.T, count int, build time.Duration) (_ *fault
 var builds = []time.Duration{0, 1500 * time.Millisecond, 2900 * time.Millisecond}
 
 func TestTwoSentriesCarryTogetherWhatNeitherCouldAlone(t *testing.T) {
+	t.Parallel()
 	for _, build := range builds {
 		t.Run(fmt.Sprint(build), func(t *testing.T) {
 			t.Parallel()
@@ -66,6 +67,7 @@ func TestTwoSentriesCarryTogetherWhatNeitherCouldAlone(t *testing.T) {
 }
 
 func TestAValidatorCatchesUpBehindTightSentries(t *testing.T) {
+	t.Parallel()
 	for _, build := range builds {
 		t.Run(fmt.Sprint(build), func(t *testing.T) {
 			t.Parallel()
@@ -80,6 +82,7 @@ func TestAValidatorCatchesUpBehindTightSentries(t *testing.T) {
 }
 
 func TestOneSentryThatIsTooSlowStillBringsMostBlocks(t *testing.T) {
+	t.Parallel()
 	for _, build := range builds {
 		t.Run(fmt.Sprint(build), func(t *testing.T) {
 			t.Parallel()

@@ -12,6 +12,7 @@ import (
 
 // The queue of the slow link holds only a few datagrams, so the node's only peer takes the path for a shallow one.
 func TestADownlinkThatLookedShallowIsUsedAgainWhenItRecovers(t *testing.T) {
+	t.Parallel()
 	for seed := range 8 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

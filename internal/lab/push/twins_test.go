@@ -19,6 +19,7 @@ func twinLAN(t *testing.T, nodes, twins, seed int) lan {
 }
 
 func TestNodesThatTakeEachOthersSessionsGetTheVotes(t *testing.T) {
+	t.Parallel()
 	for seed := range 3 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -53,13 +53,16 @@ No check was dropped. `generated` works in a copy, since others compile those fi
 | job | core-minutes | its longest chain |
 | --- | ---: | --- |
 | `race` | 68 | `bandwidth`, `store` and `providers` use 5 to 6.5 each, mostly on one core |
-| `long` | LONG | |
+| `long` | over 84: `votes` 18, `push` 28, and `faults` was stopped at 38 | see below |
 | `schedules`, `variants` | about 66, from samples | |
 | `tests`, `chain`, `lint`, compiling | not measured; taken as 90 | |
 | `real-time` | about 12 | `cometbft`: 183 to 251 s on four busy cores, and one test takes 124 s |
 
-That is about 9 minutes of 32 cores, and then 3 in real time. **It is an estimate:** the machine was never idle for a whole run.
+That is about 10 minutes of 32 cores, and then 3 in real time. **It is an estimate:** the machine was never idle for a whole run.
 Random schedules run at a low priority, so that the long chains get a whole core from the start.
+
+The longest chain was not where it was first sought. Forty tests of `faults` and `push` ran their subtests in parallel, but took turns with each other.
+With `-long` those turns added up to over 1,716 s in `faults` and 863 s in `push`, at perhaps 0.4 of a core each. They are now parallel too. That gain was not timed.
 
 Two waits were shortened. The NAT tests run side by side: 213 to 232 s before, 96 to 118 s after. Each raced child of `diskfaults` slept for a second at its exit: 274 s before, 56 s after.
 
@@ -72,4 +75,21 @@ The 5 minutes are now its share of the process's CPU time.
 One for each core was too many still: on four busy cores 1 round of 8 missed a confirmation, with the shaper a second late. It now runs one for every four cores.
 A lab is judged by the wall clock, so a machine that stalls for seconds can still fail it.
 
-ROUNDS
+## Rounds
+
+In real time, on four cores that three to five of these loops shared:
+
+| tests | rounds passed | with `-race` |
+| --- | --- | --- |
+| `cmd/larkcast` | 29 of 29 | 5 of 5 |
+| `cmd/larklab` | 5 of 5 | 7 of 8 with one test a core; 4 of 4 with one for four cores |
+| `cometbft` | 9 of 9 | |
+| `test/nat` | 5 of 5 in turn; 4 of 4 side by side | |
+| `test/record` | 9 of 9 | |
+| `host/udp`, `host/driver`, `examples`, `serve`, `daemon`, `callback` | 14 of 14 each | 1 or 2 each, all passed |
+| `bench/gossipsub` | 14 of 14 | |
+
+That is short of the aim of 20 rounds of the whole part, and too few to show a failure that comes once in fifty.
+
+In virtual time no run failed. Each test of the root ran 8 times with four threads, 4 times with one, twice through `test/jitter`, and once with `-race` on one thread.
+Each of `httpapi`, `client` and `requests` ran 10 times with four threads, 4 times with one, and once with `-race` on one thread.

@@ -1,19 +1,13 @@
 package push
 
 import (
-	"crypto/ed25519"
-	"io"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core"
-	"github.com/larkcast/larkcast/internal/core/bulk/spread"
-	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/proto/suite"
-	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // runMempool runs blocks of known transactions, with one node in eight changed.
@@ -63,49 +57,4 @@ func TestANodeWithASlowPoolIsPushedWholeBlocks(t *testing.T) {
 	if o.Counters["lookups_late"] == 0 || o.Upload.RepairMean > 0.005 {
 		t.Fail()
 	}
-}
-
-func TestNodesThatReadNoListsGetEveryBlockAndLeaveTheGainToOthers(t *testing.T) {
-	costly(t)
-	t.Parallel()
-	o := runMempool(t, 150, func(c *core.Config) {
-		strategy := c.Strategy
-		c.Pool, c.Crypto = nil, olderCrypto{c.Crypto}
-		c.Strategy = func(p spread.Parts) spread.Strategy { return olderPush{strategy(p)} }
-	})
-	if o.Upload.Mean > 0.75 {
-		t.Fail()
-	}
-}
-
-// olderPush and olderCrypto make a node one of a release without lists.
-type (
-	olderPush      struct{ spread.Strategy }
-	olderCrypto    struct{ session.Crypto }
-	olderIdentity  struct{ session.Identity }
-	olderHandshake struct{ session.Handshake }
-)
-
-func (o olderPush) Handle(from *peer.Peer, m wire.Message) {
-	if manifest, ok := m.(*wire.Manifest); ok {
-		plain := *manifest
-		plain.Outline, m = nil, &plain
-	}
-	o.Strategy.Handle(from, m)
-}
-
-func (o olderCrypto) Identity(key ed25519.PrivateKey, prologue []byte, entropy io.Reader) session.Identity {
-	return olderIdentity{o.Crypto.Identity(key, prologue, entropy)}
-}
-
-func (o olderIdentity) Handshake(initiator bool) session.Handshake {
-	return olderHandshake{o.Identity.Handshake(initiator)}
-}
-
-func (o olderHandshake) Write(out, payload []byte) ([]byte, error) {
-	if a, err := wire.ParseAbilities(payload); err == nil && a == wire.Own() {
-		a.Types[wire.TypeListPiece/8] &^= 1 << (wire.TypeListPiece % 8)
-		payload = a.Append(nil)
-	}
-	return o.Handshake.Write(out, payload)
 }

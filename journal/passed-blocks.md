@@ -19,6 +19,7 @@ Real processes on one busy machine: 16 nodes, each uplink shaped to 20 Mbit/s wi
 | Others that store one of the eight bodies | | 12, 0, 10 |
 
 The confirmation is no faster: the replicas still need the 64 MiB, through the producer's uplink.
+We did not trace why most nodes stored one body in two of those runs. The machine's load was over 130. Four later runs, two with half as many blocks, left bodies on three nodes only.
 
 ## Decisions
 
@@ -49,6 +50,8 @@ The confirmation is no faster: the replicas still need the 64 MiB, through the p
 - A consumer's node fetches the bodies that it still keeps when they leave the window. If it is down from then until the replicas prune them, it has only the headers.
 - If a body is lost everywhere, a node without a judge goes on asking until the header expires. We did not measure that in a large network, nor how many nodes fetch for one that is far from every holder.
 - `follow --out` saves rejected bodies as it always has, so it waits for them.
+
+One joiner of the release before that could reach no holder made all seven of its other contacts fetch bodies, since it asks each in turn.
 
 ## Tests that changed
 

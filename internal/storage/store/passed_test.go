@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
-	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -60,16 +59,7 @@ func TestPassedBlocksOutlastCompactionAndThenExpire(t *testing.T) {
 		}
 		full = s.SaveAll([]store.Item{item}, 0)[0] != nil
 	}
-	s.SetProducers(2, func(key ident.Key) bool { return key != keyOf(0) })
-	before, err := disk.List()
-	st.Must(t, err)
-	for i := range 20 {
-		expireFirstKey(s, 3, i)
-	}
-	files, err := disk.List()
-	if st.Must(t, err); files[firstSegment] >= before[firstSegment] {
-		t.Fatal("the first segment was not compacted")
-	}
+	compactFirstSegment(t, s, disk)
 	s = afterPowerLoss(t, disk, 1)
 	moved := s.Between(keyOf(1), 1, 100)
 	wantEqual(t, "the count of blocks", len(moved), 100)

@@ -48,6 +48,18 @@ func TestAVerdictOutlastsCompaction(t *testing.T) {
 		item.Rejected = item.Header.Seq%2 == 1
 		full = s.SaveAll([]store.Item{item}, 0)[0] != nil
 	}
+	compactFirstSegment(t, s, disk)
+	s = afterPowerLoss(t, disk, 1)
+	moved := s.Between(keyOf(1), 1, 100)
+	wantEqual(t, "the count of blocks", len(moved), 100)
+	for _, h := range moved {
+		wantEqual(t, "the verdict", s.Rejected(h), h.Seq%2 == 1)
+	}
+}
+
+// compactFirstSegment removes the first of three keys from a full store, and lets its blocks expire.
+func compactFirstSegment(t *testing.T, s *store.Store, disk *memfs.FS) {
+	t.Helper()
 	s.SetProducers(2, func(key ident.Key) bool { return key != keyOf(0) })
 	before, err := disk.List()
 	st.Must(t, err)
@@ -58,11 +70,5 @@ func TestAVerdictOutlastsCompaction(t *testing.T) {
 	st.Must(t, err)
 	if files[firstSegment] >= before[firstSegment] {
 		t.Fatal("the first segment was not compacted")
-	}
-	s = afterPowerLoss(t, disk, 1)
-	moved := s.Between(keyOf(1), 1, 100)
-	wantEqual(t, "the count of blocks", len(moved), 100)
-	for _, h := range moved {
-		wantEqual(t, "the verdict", s.Rejected(h), h.Seq%2 == 1)
 	}
 }

@@ -70,12 +70,17 @@ type application struct {
 
 // TestRetentionThroughRandomFaults has outages, idle spells and removals that outlast retention, with consumers that keep
 // old blocks alive, checkpoints and a sentry. A gap must be true, a ready node must hold the window, and at the end all history must expire.
-func TestRetentionThroughRandomFaults(t *testing.T) {
+func TestRetentionThroughRandomFaults(t *testing.T) { runRetentionSchedules(t, 0) }
+
+// Faults hit two of the five.
+func TestTrustedNodesThroughRetention(t *testing.T) { runRetentionSchedules(t, 5) }
+
+func runRetentionSchedules(t *testing.T, trusted int) {
 	t.Parallel()
 	for seed := *firstRetentionSchedule; seed < *firstRetentionSchedule+*retentionSchedules; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			r := newRetentionRun(t, seed)
+			r := newRetentionRun(t, seed, trusted)
 			for i := 0; i < 16 && !t.Failed(); i++ {
 				r.step(r.nodes[r.rand.IntN(retentionNodes-steadyNodes)])
 				pause := []time.Duration{3 * time.Second, time.Minute, retention}[r.rand.IntN(3)]
@@ -87,8 +92,9 @@ func TestRetentionThroughRandomFaults(t *testing.T) {
 	}
 }
 
-func newRetentionRun(t *testing.T, seed uint64) *retentionRun {
+func newRetentionRun(t *testing.T, seed uint64, trusted int) *retentionRun {
 	w := idleWorld(t, retentionNodes, 2)
+	w.trust(w.nodes[retentionNodes-1-trusted : retentionNodes-1]...)
 	r := &retentionRun{
 		world: w, rand: rand.New(rand.NewPCG(seed, 2)), listed: *w.network,
 		confirmed: map[*block.Header]env.Time{}, hashes: map[number]ident.Hash{},

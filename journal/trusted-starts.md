@@ -16,6 +16,7 @@ And a party that has all of a node's contacts decided everything that a start ta
 | claims 1,000 more, and lists nothing | not ready in 40 s | 20, after 3.8 s |
 
 That is one run each. The honest trusted nodes were out of reach for the first 2 s, and without the list for good. A validator behind the victim was ready with all 20 in each case, after 3.5 to 7.8 s.
+A stream that asked for the blocks below a false base got a gap without the list, and all 20 with it, behind a sentry too.
 With all five killed, the node got the next block, and restarted in 6.4 s. The liar was the product with one function in front of its sealing. `trustedeclipse_test.go` has the same lies.
 
 ## Design: a row like any other

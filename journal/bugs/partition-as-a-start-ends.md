@@ -52,3 +52,10 @@ A last call for such a start was not built: it has a whole quorum, and would los
 `TestAPartitionThatBeginsAsAStartEndsKeepsTheNodeUnready`, `TestAStartThatLosesItsJuryInItsLastSecondWaitsForTheHeal` and `TestAValidatorWhoseSentryIsCutOffAsItsStartEndsIsNotReady` failed before.
 On ten real processes, with a cut about a second before the end, the node was ready in the minority. Now it is not, and is ready 5 s after the heal (one run each).
 `TestJurorsThatDieOrAreNeverSureDelayAStartOnlyForSeconds` holds the bound. `TestAPartitionThatBeginsAfterMostHaveAnsweredAStartKeepsTheNodeUnready` is expected to fail.
+
+## Run again
+
+A model rebuilt the scene that had failed once in 23 runs, on ten real processes. The starting node reaches four of its nine peers. Between 0.6 and 2.5 s before its start would end, it is cut off with one to three of those.
+It stayed unready in all 96 runs. A build without the last call got ready in 8 of 8.
+
+The first version of the script cut after 3 to 4.6 s, and passed over 90 runs that proved nothing: such a start takes 10 s, and the build without the last call passed too. The tester's own script was not at hand.

@@ -24,7 +24,7 @@ A longer wait for all nodes was not built: the small side needs its slack, since
 | 25000170s | After a partition, 14 of 18 peers count as having long held four siblings that are 8 to 9.5 s old. The node has their bodies, and its slow disk needs 0.05 s more. |
 | 171000858, 171100429f | The same, with a slow disk in the first and a large block in the second. A head does not say since when a sibling is held, so peers that have just fetched one count from its publishing. |
 | `outages.toml`, 500 nodes, seed 27101 | In a one-way partition a node awaits a block that is 20 s old, and for 0.1 s has no current answer. The age then decides. |
-| 151101475f | The node's only peer is a producer that has returned with a block which never left it. Its head says that it has long held the block, and the fetch takes over 1.5 s. |
+| 151101475f | The node's only peer is a producer that has returned with a block which never left it. Its head says that it has long held the block, and the fetch takes over 1.5 s. This seed passes since [a late peer keeps its say](../clean-stops-and-late-peers.md#one-holder-of-two-peers), and fails again without that. With no other peer at all, the cause remains. |
 
 A node must be unready by the tenth second, and cannot know whether a block will come in the last two. Acting later would risk the wrong answer.
 

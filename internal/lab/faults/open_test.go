@@ -35,7 +35,6 @@ var openSchedules = map[string]check.Kind{
 	// A key moves away from a node with a slow disk. The drafts left there wait until that node has saved all that the other signs.
 	"67287": check.Slow,
 	// A producer returns with a block that never left it, and is a node's only peer. So all peers have long held it.
-	"151101475f": check.Slow,
 	// A relay pushes a draft's hints, and restarts on an old disk. The producer has lost power too, and streams the same bytes again.
 	"151500047s": check.Flood,
 }

@@ -17,7 +17,7 @@ func TestAStartThatEndsAsItsProducerIsUnlistedIsNotReadyWhileBehind(t *testing.T
 }
 
 func TestNoNodeIsUnreadyForABlockThatStillComesInTime(t *testing.T) {
-	someFail(t, []string{"25000170s", "151101475f", "171000858", "171100429f"}, isSlow, func(t *testing.T, name string) []check.Violation {
+	someFail(t, []string{"25000170s", "171000858", "171100429f"}, isSlow, func(t *testing.T, name string) []check.Violation {
 		return counted(run(t, named(name)[0].draw()))
 	})
 }

@@ -282,7 +282,7 @@ func (s *subscriber) checkOrder(e *stream.Event) {
 
 func (s *subscriber) checkBlock(e *stream.Event) {
 	r, h := s.run, e.Header
-	byHeader := e.Kind == stream.Rejected && e.Body == nil
+	byHeader := e.Kind == stream.Rejected && e.Body == nil && s.at.Store.Passed(h)
 	if byHeader {
 		r.seen["passed by its header"]++
 	}

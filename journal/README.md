@@ -36,7 +36,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [heads-table](heads-table.md) † | one table for holders, lag and readiness; quorums that failed; numbers that never fall |
 | [clean-stops-and-late-peers](clean-stops-and-late-peers.md) | a clean stop is no partition; a late peer keeps its say; a ref names a block |
 | [trusted-starts](trusted-starts.md) | trusted nodes in starts, bases, ages and searches, and what each defence is needed for |
-| [assumptions-start](assumptions-start.md) | the starts that no node can get right, with or without trusted nodes |
+| [assumptions](assumptions.md) | runs that need different answers and look the same, and a second reader's verdict on each |
+| [second-reading-of-replaced-tests](second-reading-of-replaced-tests.md) | whether each replaced test is as strict, and the bugs that were planted to find out |
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
 | [crowds](crowds.md) | thousands of callers at a bootstrap node, and the pings after a mass failure |
 | [restart-of-a-machine](restart-of-a-machine.md) | the handshakes of 80 nodes that restart on eight cores |
@@ -49,7 +50,6 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [guard](guard.md) | a record beside the key, so that it never signs a number twice |
 | [checkpoints](checkpoints.md) | believing a checkpoint only once a header bears it out |
 | [sealed-keys](sealed-keys.md) | a key that leaves is open and then sealed; the trusted nodes' word on it; four attempts at room |
-| [assumptions-keys](assumptions-keys.md) | keys that leave: runs that need different answers and look the same |
 | [changes-of-producers](changes-of-producers.md) † | catching up across changes of the lists |
 | [removed-producers](removed-producers.md) † | where a removed producer's history ends |
 | [passed-blocks](passed-blocks.md) | passing a rejected block by its header; who fetches its body |
@@ -76,8 +76,6 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [claims](claims.md) | what a position counts as taken after a gap, and if an earlier release gave it |
 | [old-positions](old-positions.md) | repeating the blocks below an old position only after a fork |
 | [trusted-nodes](trusted-nodes.md) | sessions that strangers cannot displace, answers that a sentry cannot invent, and confirmations by them |
-| [assumptions-trust](assumptions-trust.md) | receipts, sites and records that look the same in two runs, and which of them a list ends |
-| [assumptions-readers](assumptions-readers.md) | runs that need different answers, and look the same to a reader's node |
 | [outlines](outlines.md) | judging a position without walking the history |
 | [consumers](consumers.md) | what a consumer keeps, which positions to trust, and room for the block in a hole |
 | [expired-forks](expired-forks.md) | telling readers of siblings that have expired |

@@ -36,7 +36,7 @@ All nine refs reached the starting node by 43.19 s. It caught up a moment later,
 The header of block 9 was still queued behind the shreds of the blocks before it.
 
 That wait now covers each block that any message had named, by ref or by header. It stays bounded, since the set is fixed when the node catches up.
-A block that is first named after that moment is a live one for the node, even if it was once confirmed and lost: see [the assumptions](assumptions-start.md).
+A block that is first named after that moment is a live one for the node, even if it was once confirmed and lost: see [the assumptions](assumptions.md#starts).
 
 ## A dead node was waited for three times
 

@@ -61,7 +61,7 @@ A seal with no end was not planned. An operator who has just lost a key should n
 - A sealed key's expired block is a gap below a hole, or if only a contact's contact has it.
 - A joiner gets its gap for blocks that a release before the seventh has evicted only once those would have expired.
 
-`missedlist_test.go` shows the note and both remedies for the first two. [The arguments](assumptions-keys.md) say why no rule can do better.
+`missedlist_test.go` shows the note and both remedies for the first two. [The arguments](assumptions.md#keys-that-leave) say why, and a second reader [measured two other rules](assumptions.md#what-trusted-nodes-could-do-for-keys).
 
 On real processes, with either build as the majority, a returner and a joiner of the other build got a removed key's blocks, and one folder went back and forth between the builds with `kill -9`.
 

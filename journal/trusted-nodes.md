@@ -62,4 +62,4 @@ In so small a network the trusted nodes are contacts too, so these runs do not t
 
 ## What is left
 
-A node keeps a trusted node that answers pings but cannot save. If its other one is hostile, it is as without a list. [The assumptions](assumptions-trust.md) have what no list ends.
+A node keeps a trusted node that answers pings but cannot save. If its other one is hostile, it is as without a list. [The assumptions](assumptions.md#peers-sites-and-records) have what no list ends.

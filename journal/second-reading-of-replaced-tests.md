@@ -1,0 +1,53 @@
+# A second reading of the replaced tests
+
+A model that wrote none of the changes since `977975b4` checked each test that they changed or deleted. It read the changed assertions, compared the lists of test names,
+and read the diffs of the checker, the clients' record, the audit, CI's jobs, the guarantees and the chain's random schedules. A replacement had to be as strict, except where the design has changed the right answer.
+
+## Loosened, and now restored
+
+| test | what had gone |
+| --- | --- |
+| `AnOldPeerCannotExtendARemovedKeyWhileAnotherIsMissing` | It stood for four tests of juries, but no longer had its own scene, an old peer with a block of great age. Nor had it the newcomer. Each of four holders now has a world of its own. |
+| `AStartWaitsForItsJurors` | Its scene, in which the thief's nodes answer a start first, had no successor. It is back as `NewcomersThatAnswerAStartFirstCannotExtendARemovedKey`. |
+| `DeliveryThroughRandomFaults` | Any `rejected` event could lack its body. Now only that of a block which its node has passed. 200 schedules hold. |
+
+The product passed all of them.
+
+## Keys that leave
+
+Each test that demanded a late holder's block now demands, on every node that lacks it, readiness, the note, and an honest answer to a read. It then tries both remedies, and wants the block everywhere and the note gone.
+That is stricter than the old tests, most of which looked at one node. Those that only wait for the seal in place of the hour keep their assertions.
+
+## Weaker, by a decision
+
+| test | what it no longer demands | why |
+| --- | --- | --- |
+| `AnOpenKeyGainsNoMoreByAccomplicesThanItsRate` | A ceiling, and nothing on joiners | An open key is like a listed one. Once it is sealed the demand is zero. |
+| `AStopAcrossARemovalOpensTheKeyOnceAndNotIfItIsSealed`, `AFormerProducerCanBeCaughtUpButNotExtended` | That a returner or joiner refuses an unsealed key | The same. With trusted nodes another test demands it. |
+| `AJoinerReportsAGapInAnEvictedHistoryOnceItWouldHaveExpired` | The gap at once. Until then the stream waits with no note. | Only releases before `977975b4` evict, and the wait ends with the retention. |
+| `AnOldPlaceGetsTheBlocksBesideALostBranchThatNothingShows` | It passed, and is now expected to fail. | [Old positions](old-positions.md) must not repeat. The loss was silent, and now has the note `old_position`. |
+| `AFullNodeWhosePeersHaveNoHeadersNamesItsConsumerUntilThatReadsThere` | That the node makes room alone | Only headers release blocks. It demands the name and the remedy. |
+| The tests of a lying peer, and of a restart around a step of the clocks | No count at all | An estimate is allowed, and an exact count is not. |
+| `ProposalsAreJudgedByTurnWhereThatIsKnown`, in the connector | That a proposal for a far height is deferred | [Deferring silenced a validator](bugs/reset-with-the-same-genesis-silences-a-validator.md), and protected nothing. The design does not decide this one. |
+
+The tests that were deleted for earlier releases each need a peer that is now refused. One tester's script was fitted: a name in another Unicode form may give a note that names the cause, within the same 15 s. Its task allowed just that.
+
+The checker has gained rules, and lost one excuse. It owes a confirmation only while enough trusted nodes are in reach, and accepts their quorum for a start. Without a list both are as before.
+A schedule's five minutes are now time on a processor. CI runs the same sweeps, and one more. Half of the combined schedules now have trusted nodes, so the same seeds are other runs.
+
+A few changes were on no list. Two tests lost an earlier release and kept their assertion, several known bugs now pass unchanged, and two tests of streams call `ResumeFrom`, since `Resume` is gone. None is weaker.
+
+## Planted bugs
+
+Each ran against the tests near its subject.
+
+| bug | tests that failed |
+| --- | --- |
+| A key is sealed one grace too late | 21 |
+| One grace too early | 6 |
+| A sealed key's blocks need no proof | 10 |
+| The lists' seal is ignored | 4 |
+| A removed key's own node is heeded | 3 |
+| A consumer releases blocks that no header proves taken | 4 |
+| An old place ignores a fork that its node shows | 4 |
+| Every count of missed votes is called exact | 2 |

@@ -31,7 +31,7 @@ A first version noted a lap in the stretch of its slot. A step of 26 s reuses ol
 ## What is left
 
 A time that has had all eight laps is shut as before: one that is passed a ninth time, or in which a voter of an earlier release or a hostile one voted. A peer that names false laps can bring that about too.
-`TestVotesSpreadAfterClocksAreSetBackIntoATimeOfAnEarlierRelease` is expected to fail. Readers get those votes as `missed`.
+[Fingerprints](../votes-sought.md#clocks-that-are-set-back) have since ended that for recent times. Readers get those votes as `missed`.
 
 ## Cost
 

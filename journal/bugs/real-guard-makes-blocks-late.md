@@ -36,6 +36,8 @@ After a block of 800 KB, the sentry's restart still cost its validator 1.7% of t
 
 ## What is left
 
+[Short turns](../small-guards.md) have since mended most of what follows on small bursts.
+
 - A block of 16 MB raises the limit until it trips the guard, and takes 14 to 24 s. [Half that rise, spread evenly by the relays](../alternatives/gentler-limit-for-a-large-block.patch), held in the simulator but took 32 s on real nodes.
   It also took 5.7 s in place of 1.4 after a mere outage, so it is not kept. `TestAFarLargerBlockTripsNoKnownGuard` is expected to fail.
 - A guard of under about 360 packets that no train has met is found only by two bars in a row. With the tester's script and 300, every block came, but five took 10 to 24 s, and 4% of the votes were lost.

@@ -32,7 +32,7 @@ The silent sentry still judges the votes that it is handed. Otherwise one vote o
 ## What is left
 
 The casts of the first 2 s are accepted, or about 4.5 s if the judge hangs. They spread if it answers within their window, and else are counted. A sentry that dies loses 1.5 s of them in the same way.
-`TestVotesThatAreCastAsTheOnlySentrysJudgeFailsSpread` is expected to fail.
+The last option below [has since been built](../votes-sought.md), so they spread if it answers within 19 s.
 
 That time could be shorter, but not zero. A cast without `wait` is answered before the sentry has seen the vote, so the judge can fail in between. The sentry may not relay what its judge has not accepted, and the validator may reach nobody else.
 

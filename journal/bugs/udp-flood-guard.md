@@ -37,7 +37,7 @@ Now [the bursts that have passed](outages-throttle-a-sound-downlink.md) tell an 
 
 ## What is left
 
-A bar of over about 8 s loses votes, which readers get as `missed`. `TestAGuardThatBarsForLongerThanTheWindowLosesNoVotes` is expected to fail for that, and no fix keeps the other promises:
+A bar of over about 8 s loses votes, which readers get as `missed`. No fix kept the other promises, until [old votes were fetched](../votes-sought.md):
 
 - Until it is first tripped, a guarded link behaves just like a free one. For any pace that brings a block in time there is a guard that it trips.
 - A vote from the start of a bar of 9.5 s is 9.5 s old when the first packet comes. A running node that has CPU to spare promises to take none that is over 8 s old.

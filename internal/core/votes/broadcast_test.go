@@ -265,7 +265,7 @@ func TestDeferredVoteIsRelayedOnlyOnceAcceptedAndExpiresOtherwise(t *testing.T) 
 	w.run(2 * time.Second)
 	w.expect(w.nodes, []string{"soon", "never"}, 0)
 	accepted = "soon"
-	w.run(2 * Window)
+	w.run(retention)
 	w.expect(w.nodes, []string{"soon"}, 1)
 	w.expect(w.nodes, []string{"never"}, 0)
 	if dropped, waiting := relay.counted("drop_vote_deferred"), len(relay.intake.queues[rejudge].entries); dropped != 1 || waiting > 0 {

@@ -29,8 +29,11 @@ func TestVotesSpreadAfterAllClocksAreSetBack(t *testing.T) {
 				deliver(v, early)
 			}
 			cast := w.vote(w.nodes, 10, 2*time.Minute)
-			for _, step := range steps {
+			for i, step := range steps {
 				w.run(time.Second)
+				if i%2 == 0 { // so that laps alone must tell new votes from replays
+					w.dropFingerprints()
+				}
 				w.setClocksBack(step * time.Second)
 				for range 30 {
 					cast = append(cast, w.vote(w.nodes, 10, time.Second)...)
@@ -47,6 +50,7 @@ func TestTheOnlyVoterIsHeardIfItStartsAfterAllClocksAreSetBack(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, 0)
 	w.vote(w.nodes[:1], 60, time.Minute)
+	w.dropFingerprints()
 	w.setClocksBack(50 * time.Second)
 	w.nodes[0].start()
 	w.run(time.Second)
@@ -55,17 +59,45 @@ func TestTheOnlyVoterIsHeardIfItStartsAfterAllClocksAreSetBack(t *testing.T) {
 	w.expect(w.nodes, cast, 1)
 }
 
-// Its voters use every lap.
-func TestVotesSpreadAfterClocksAreSetBackIntoATimeOfAnEarlierRelease(t *testing.T) {
+// A voter has used every lap.
+func TestVotesSpreadAfterClocksAreSetBackIntoATimeWithNoFreeLap(t *testing.T) {
+	t.Parallel()
+	w, cast := voteWithNoFreeLap(t, func(*world) {})
+	w.expect(w.nodes, cast, 1)
+}
+
+// The node cannot tell the votes from replays: see journal/assumptions-votes.md.
+func TestVotesSpreadAfterClocksAreSetBackPastAllFingerprintsIntoATimeWithNoFreeLap(t *testing.T) {
 	knownbug.Expect(t, "were not delivered")
+	w, cast := voteWithNoFreeLap(t, (*world).dropFingerprints)
+	w.expect(w.nodes, cast, 1)
+}
+
+func TestVotesThatLookLikeReplaysAreTold(t *testing.T) {
+	t.Parallel()
+	w, cast := voteWithNoFreeLap(t, (*world).dropFingerprints)
+	w.run(tellingTime)
+	w.nodes[0].expectTold(cast)
+}
+
+func (w *world) dropFingerprints() {
+	for _, n := range w.nodes {
+		for len(n.window.prints.order) > 0 {
+			n.window.prints.dropOldest()
+		}
+	}
+}
+
+func voteWithNoFreeLap(t *testing.T, beforeStep func(*world)) (*world, []string) {
 	w := newWorld(t, 3, 0)
 	for old := w.nodes[2]; w.clock.Now() < time.Minute; w.run(100*time.Millisecond + time.Microsecond) {
 		w.nodes[0].hear(old, batch(old.sign(w.ballot(8), old.wall())))
 	}
+	beforeStep(w)
 	w.setClocksBack(50 * time.Second)
 	cast := w.vote(w.nodes[2:], 20, 2*time.Second)
 	w.run(Window)
-	w.expect(w.nodes, cast, 1)
+	return w, cast
 }
 
 func TestAVoterIsHeardIfItAndItsSentryStartAfterAllClocksAreSetBack(t *testing.T) {
@@ -73,6 +105,7 @@ func TestAVoterIsHeardIfItAndItsSentryStartAfterAllClocksAreSetBack(t *testing.T
 	w := newWorld(t, 4, 0)
 	w.nodes[0].hideBehind(w.nodes[1:2])
 	w.vote(w.nodes[:1], 60, time.Minute)
+	w.dropFingerprints()
 	w.setClocksBack(50 * time.Second)
 	w.nodes[0].start()
 	w.nodes[1].start()
@@ -88,7 +121,6 @@ func TestAVoterIsHeardIfItAndItsSentryStartAfterAllClocksAreSetBack(t *testing.T
 
 func TestAVoterThatFirstHearsRestartedPeersIsHeardAfterAllClocksAreSetBack(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "were not delivered 1 times")
 	w := newWorld(t, 6, 0)
 	w.vote(w.nodes[:1], 60, time.Minute)
 	w.setClocksBack(50 * time.Second)
@@ -122,31 +154,32 @@ func TestStepsOfAllClocksTellNoReaderOfVotesThatItHasHad(t *testing.T) {
 	}
 }
 
-// The node is cut off for over a window, before the step or while it passes that time again.
-func TestVotesThatAreLostAroundAStepOfAllClocksAreCountedOnce(t *testing.T) {
+// The node is cut off for longer than votes are kept, before the step or while it passes that time again.
+func TestVotesThatAreLostAroundAStepOfAllClocksAreTold(t *testing.T) {
 	for _, by := range []time.Duration{3, 16, 23, 30, 50} {
 		for _, cutAt := range []int{0, 1} {
 			t.Run(fmt.Sprintf("by %d s, cut %d", by, cutAt), func(t *testing.T) {
 				t.Parallel()
 				w := newWorld(t, 4, 0)
 				n, voters := w.nodes[0], w.nodes[1:]
-				cast, lost := w.vote(voters, 10, time.Minute), 0
+				cast := w.vote(voters, 10, time.Minute)
 				for pass := range 2 {
 					if pass == cutAt {
 						w.part(w.nodes[:1])
 					}
-					cast = append(cast, w.vote(voters, 10, 12*time.Second)...)
+					cast = append(cast, w.vote(voters, 10, retention+Window)...)
 					w.part(nil)
 					cast = append(cast, w.vote(voters, 10, 5*time.Second)...)
 					w.run(time.Second)
-					if lost = max(lost, n.lacks(cast)); pass == 0 { // some can still be fetched when their time comes again
+					if pass == 0 {
 						w.setClocksBack(by * time.Second)
 					}
 				}
 				w.run(by*time.Second + 2*countingTime)
-				if lost == 0 || n.missed < lost || n.missed > lost+n.counted("drop_vote_outside_window") {
+				if lost := n.expectTold(cast); n.missed < lost {
 					t.Errorf("%d votes were lost, and readers were told of %d", lost, n.missed)
 				}
+				w.expectNoExactCount()
 			})
 		}
 	}

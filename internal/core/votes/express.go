@@ -123,7 +123,7 @@ func (x *express) hops(depth, paths int) (hops []hop) {
 func (x *express) relays(hops []hop, cell route.Cell, count int) []hop {
 	var chosen []*peer.Peer
 	for range count {
-		p := pick(x.env, cell.Relays, chosen, expressWeight)
+		p := pick(x.env, cell.Relays, chosen, nearest)
 		if p == nil {
 			break
 		}
@@ -132,17 +132,10 @@ func (x *express) relays(hops []hop, cell route.Cell, count int) []hop {
 	return hops
 }
 
-func expressWeight(p *peer.Peer) float64 {
-	if !p.Abilities.Reads(wire.TypeVoteExpress) {
-		return 0
-	}
-	return nearest(p)
-}
-
 // serves reports whether a member is sent urgent votes.
 func (x *express) serves(p *peer.Peer) bool {
 	_, listed := x.roll.place(&p.Key, 0)
-	return (listed || x.env.Now() < x.subscribers.Get(p)) && p.Abilities.Reads(wire.TypeVoteExpress) && p.Usable(x.env.Now())
+	return (listed || x.env.Now() < x.subscribers.Get(p)) && p.Usable(x.env.Now())
 }
 
 func (x *express) send(h hop, votes []*wire.Vote) {

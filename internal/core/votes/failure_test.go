@@ -152,7 +152,7 @@ func TestAQuietVoterThatIsCutOffCountsItsVotesAndRefusesMore(t *testing.T) {
 			before := w.vote(w.nodes[:1], rate, time.Second)
 			w.run(time.Second)
 			heal := cut(voter)
-			lost, refused := w.votePatiently(w.nodes[:1], rate, 9*time.Second)
+			lost, refused := w.votePatiently(w.nodes[:1], rate, retention+Window)
 			heal()
 			w.run(2 * time.Second)
 			after := w.vote(w.nodes[:1], rate, time.Second)
@@ -162,6 +162,8 @@ func TestAQuietVoterThatIsCutOffCountsItsVotesAndRefusesMore(t *testing.T) {
 				t.Errorf("%d votes were accepted and %d refused, and %d are counted", len(lost), refused, counted)
 			}
 			w.expect(w.nodes[1:], lost, 0)
+			w.run(tellingTime)
+			w.nodes[1].expectTold(lost)
 		})
 	}
 }

@@ -40,7 +40,7 @@ type world struct {
 	network *network.Network
 	depth   int // of every neighbourhood
 	nodes   []*node
-	signed  map[string]uint64 // the time of each vote that was cast, by its data
+	signed  map[string]uint64 // the time of each vote that some node has delivered, by its data
 }
 
 type node struct {
@@ -161,6 +161,7 @@ func (n *node) start() {
 			}
 		},
 		Deliver: func(v *wire.Vote, early bool) {
+			w.signed[string(v.Data)] = v.Time
 			if early {
 				n.early[string(v.Data)]++
 				return
@@ -254,7 +255,6 @@ func (n *node) cast(data string) (err error) {
 		var v *wire.Vote
 		if v, err = n.Draft(n.self, []byte(data), n.urges); err == nil {
 			v.Sig = n.w.suite.Sign(n.key, v.AppendSigned(nil, n.roll.domain))
-			n.w.signed[data] = v.Time
 			err = n.Cast(v)
 		}
 	})

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// partUnder cuts a node off for three windows, after its links have shown some jitter. The first votes of that time must come, or be reported.
+// partUnder cuts a node off for three windows, after its links have shown some jitter. The first votes of that time must come.
 func partUnder(t *testing.T, jitter time.Duration) {
 	w := newWorld(t, 7, 0)
 	n := w.nodes[0]
@@ -18,13 +18,11 @@ func partUnder(t *testing.T, jitter time.Duration) {
 	old := w.vote(w.nodes[1:], 20, time.Second)
 	w.run(3 * Window)
 	w.part(nil)
-	w.run(tellingTime)
-	if lacking := n.lacks(old); n.missed != lacking {
-		t.Errorf("%d votes are lost, and readers were told of %d", lacking, n.missed)
-	}
+	w.run(Window)
+	w.expect(w.nodes, old, 1)
 }
 
-func TestTheOldVotesOfAPartitionComeOrAreReported(t *testing.T) {
+func TestTheOldVotesOfAPartitionCome(t *testing.T) {
 	t.Parallel()
 	partUnder(t, 0)
 	partUnder(t, 30*time.Millisecond)

@@ -27,7 +27,7 @@ func (n *node) expectCounted(votes []string, counter env.Counter) {
 			lacking++
 		}
 	}
-	counted, late := n.counted(counter), n.counted("drop_vote_outside_window")
+	counted, late := n.counted(counter)-n.counted("votes_regained"), n.counted("drop_vote_outside_window")
 	if lacking == 0 || counted+late != lacking {
 		n.w.t.Errorf("the node lacks %d of %d votes, and counts %d and %d that came late", lacking, len(votes), counted, late)
 	}
@@ -91,7 +91,7 @@ func TestANodeThatIsAwayForLittleMoreThanTheWindowLosesNoVote(t *testing.T) {
 func TestVotesThatPassWhileANodeIsAwayAreCounted(t *testing.T) {
 	t.Parallel()
 	for name, leave := range absences {
-		for _, span := range []time.Duration{10 * time.Second, 30 * time.Second, 10 * time.Minute} {
+		for _, span := range []time.Duration{22 * time.Second, 30 * time.Second, 10 * time.Minute} {
 			t.Run(name+","+span.String(), func(t *testing.T) {
 				t.Parallel()
 				w := newWorld(t, 4, 0)
@@ -124,7 +124,7 @@ func TestAPausedNodeCountsEachVoteThatWaitedInItsSocketOnce(t *testing.T) {
 		return m
 	}
 	n.Paused = true
-	cast := w.trickle(w.nodes[1:], 100, 10*time.Second)
+	cast := w.trickle(w.nodes[1:], 100, retention+time.Second)
 	n.Paused = false
 	voter.filter = nil
 	for _, m := range socket {

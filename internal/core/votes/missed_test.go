@@ -38,11 +38,10 @@ func TestReadersAreToldOfEveryVoteThatTheirNodeGoesWithout(t *testing.T) {
 			w := newWorld(t, 5, 0, judgedBy(&verdict))
 			n := w.nodes[1]
 			suffer(n, &verdict)
-			cast := w.vote(w.nodes[2:], 100, 15*time.Second)
+			cast := w.vote(w.nodes[2:], 100, retention+Window)
 			n.reaches, n.choked, verdict = nil, 0, judge.Accept
 			w.run(30 * time.Second)
-			// A vote that comes after it was counted as lost is counted again.
-			if lost := len(cast) - len(n.got); lost == 0 || n.missed < lost || n.missed > lost+n.counted("drop_vote_outside_window") || w.nodes[0].missed > 0 {
+			if lost := n.expectTold(cast); n.missed != lost || w.nodes[0].missed > 0 {
 				t.Errorf("%d votes were lost, and readers were told of %d, and of %d at a sound node", lost, n.missed, w.nodes[0].missed)
 			}
 		})
@@ -84,17 +83,36 @@ func TestAVoteOnWhichASentrysJudgeFailsStopsNoLaterOne(t *testing.T) {
 	w.expect(w.nodes, cast, 1)
 }
 
-// A cast that does not wait is answered before the sentry has seen it: see journal/bugs/sentry-judge-down-swallows-votes.md.
+// A cast that does not wait is answered before the sentry has seen it.
 func TestVotesThatAreCastAsTheOnlySentrysJudgeFailsSpread(t *testing.T) {
-	knownbug.Expect(t, "were not delivered")
+	t.Parallel()
+	for _, away := range []time.Duration{6, 10, 16} {
+		w, taken := failOnlySentrysJudge(t, away*time.Second)
+		w.run(Window)
+		w.expect(w.nodes, taken, 1)
+	}
+}
+
+func TestVotesThatOutliveTheOnlySentrysJudgeAreToldToAll(t *testing.T) {
+	t.Parallel()
+	w, taken := failOnlySentrysJudge(t, 2*retention)
+	w.run(tellingTime)
+	for _, n := range w.nodes[1:] {
+		if lost := n.expectTold(taken); n.missed != lost {
+			t.Errorf("%d votes are lost, and readers were told of %d", lost, n.missed)
+		}
+	}
+}
+
+// failOnlySentrysJudge returns the votes that a validator accepts while the judge is away.
+func failOnlySentrysJudge(t *testing.T, away time.Duration) (*world, []string) {
 	verdict := judge.NotYet
 	w := newWorld(t, 6, 0, judgedBy(&verdict))
 	w.nodes[0].hideBehind(w.nodes[1:2])
 	w.nodes[1].judgeDown = true
-	taken, _ := w.votePatiently(w.nodes[:1], 50, 2*Window)
+	taken, _ := w.votePatiently(w.nodes[:1], 50, away)
 	verdict, w.nodes[1].judgeDown = judge.Accept, false
-	w.run(Window)
-	w.expect(w.nodes, taken, 1)
+	return w, taken
 }
 
 func TestReadersAreToldOfTheVotesThatAWrongClockDrops(t *testing.T) {

@@ -26,7 +26,7 @@ func listLate(t *testing.T, after time.Duration) {
 	n.do(func() { n.SetNetwork(w.network) })
 	w.run(2 * countingTime)
 	unlisted, neverCame := n.counted("drop_vote_unlisted_voter"), n.counted("drop_vote_never_came")
-	if unlisted+neverCame != n.lacks(cast) {
+	if unlisted+neverCame-n.counted("votes_regained") != n.lacks(cast) {
 		t.Errorf("the node lacks %d votes, and counts %d as unlisted and %d that never came", n.lacks(cast), unlisted, neverCame)
 	}
 }
@@ -102,7 +102,7 @@ func expectNoOwnVotesMissed(t *testing.T, voters int) {
 	for _, span := range []time.Duration{6 * time.Second, 7 * time.Second, 20 * time.Second} {
 		n, cast := deafen(t, voters, span)
 		counted, late := n.counted("drop_vote_never_came"), n.counted("drop_vote_outside_window")
-		if counted+late != n.lacks(cast) {
+		if counted+late-n.counted("votes_regained") != n.lacks(cast) {
 			t.Errorf("after %v the voter lacks %d votes, and counts %d that never came and %d late", span, n.lacks(cast), counted, late)
 		}
 	}

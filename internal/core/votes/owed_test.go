@@ -154,16 +154,16 @@ func TestTheLongestTalliesFitInADatagram(t *testing.T) {
 	}
 }
 
-func TestANodeIsOwedVotesFromAfterItsStartOnlyWhileItIsShortOfCPU(t *testing.T) {
+func TestANodeIsOwedVotesFromAfterItsStartUnlessItCannotCatchUp(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		unready     bool
 		late, after time.Duration
 		delivered   int
 	}{
-		"ready":               {after: Window},
+		"ready":               {after: Window, delivered: 1},
 		"lagging":             {late: 100 * time.Millisecond, after: Window, delivered: 1},
-		"unready":             {unready: true, after: retention + Window},
+		"unready":             {unready: true, after: retention + Window, delivered: 1},
 		"unready and lagging": {unready: true, late: 100 * time.Millisecond, after: retention + Window, delivered: 1},
 		"ever unready":        {unready: true, late: 100 * time.Millisecond, after: longestJoin},
 	} {
@@ -185,18 +185,17 @@ func TestANodeIsOwedVotesFromAfterItsStartOnlyWhileItIsShortOfCPU(t *testing.T) 
 	}
 }
 
-func TestARunningNodeThatFallsBehindForWantOfCPUIsOwedVotesAgain(t *testing.T) {
+func TestARunningNodeThatIsCutOffIsOwedVotesWhateverItsLag(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		unready   bool
-		late      time.Duration
-		delivered int
+		unready bool
+		late    time.Duration
 	}{
 		"unready":                    {unready: true},
 		"lagging":                    {late: 100 * time.Millisecond},
-		"unready and lagging":        {unready: true, late: 100 * time.Millisecond, delivered: 1},
+		"unready and lagging":        {unready: true, late: 100 * time.Millisecond},
 		"unready and hardly lagging": {unready: true, late: busyLag / 2},
-		"lagging heavily":            {late: 2 * rejoinLag, delivered: 1},
+		"lagging heavily":            {late: 2 * rejoinLag},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -210,7 +209,7 @@ func TestARunningNodeThatFallsBehindForWantOfCPUIsOwedVotesAgain(t *testing.T) {
 			w.run(2 * Window)
 			n.reaches, n.late = nil, 0
 			w.run(Window)
-			w.expect([]*node{n}, cast, c.delivered)
+			w.expect([]*node{n}, cast, 1)
 		})
 	}
 }

@@ -82,7 +82,7 @@ func TestANodeWithALowerCapacityCountsWhatItShedsAndCostsTheOthersNothing(t *tes
 	w.run(3 * Window)
 	w.expect(others, cast, 1)
 	lost, counted := len(cast)-len(low.got), low.counted("drop_vote_shed")+low.counted("drop_vote_never_came")
-	if lost == 0 || counted < lost {
+	if low.counted("drop_vote_shed") == 0 || counted-low.counted("votes_regained") < lost {
 		t.Errorf("it lost %d votes, and counted %d", lost, counted)
 	}
 }
@@ -169,7 +169,7 @@ func TestMostPeersCanRationAVoterButNotBelowAnEqualShare(t *testing.T) {
 	}
 }
 
-// Voters that are hostile or of an earlier release keep to no ration.
+// Hostile voters keep to no ration.
 func TestRelaysShedTheVotesOfKeysThatKeepToNoRation(t *testing.T) {
 	t.Parallel()
 	const rate = 8000

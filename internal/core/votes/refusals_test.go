@@ -66,7 +66,7 @@ func TestAVoterGoesOnWhileOneSlowPeerSharesItsTime(t *testing.T) {
 	w.vote(w.nodes[:1], 5, 2*Window)
 }
 
-// The voter's own polls would end the doubt, but are lost, or go to peers of an earlier release.
+// The voter's own polls would end the doubt, but are lost.
 func TestPeersThatWereNotAskedCannotStopAVoter(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2*enoughRefusers, 0)

@@ -1,18 +1,20 @@
 package votes
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // A node that starts has its link and its processors full of handshakes and old blocks, for a time that it does not control.
-// So the votes from a quickRestart before its start are owed to it, like those for which it has no CPU. They do not expire with the window.
+// So the votes from a quickRestart before its start are owed to it, like those for which it has no CPU, and those that it finds itself
+// to lack once their window is over. They do not expire with the window.
 //
 // Invariant: a node asks for an owed vote, and takes it, for as long as its peers keep it. See journal/votes-restart.md.
 
 // join extends the owed votes up to now while the links are jammed or the node is short of CPU, as when a whole machine starts or returns from a partition.
-// It is owed those that were in the window when that began. A node that is merely cut off, or unready, keeps to the window.
+// It is owed those that were in the window when that began.
 func (w *window) join(ready, jammed bool) {
 	ran, lag := w.env.Now()-w.started, w.env.Lag()
 	wasJoined := w.joined
@@ -25,6 +27,19 @@ func (w *window) join(ready, jammed bool) {
 		w.owedFrom = max(w.owedFrom, ran-retention)
 	}
 	w.owedUntil = min(ran, w.owedFrom+longestJoin)
+}
+
+// owe adds the slots from first to last to the owed ones, as far as they are from after the start and peers may still keep them.
+func (w *window) owe(first, last uint64) {
+	start := w.start()
+	if first = max(first, start>>slotBits+1, w.oldestKept()); first > last {
+		return
+	}
+	from, until := time.Duration(first<<slotBits-start)*time.Microsecond, time.Duration(last<<slotBits-start)*time.Microsecond
+	if first, end := w.owed(); first < end {
+		from, until = min(from, w.owedFrom), max(until, w.owedUntil)
+	}
+	w.owedFrom, w.owedUntil = from, until
 }
 
 // owed returns the slots from first up to, but without, end that are owed and may still be kept. Later there are none.
@@ -52,10 +67,30 @@ func (w *window) withOwed(index uint64) uint64 {
 	return index
 }
 
-// followsBlocks reports whether a slot that peers will keep for a while is left to a later tally. The votes from before the start
-// are wanted later than the missed blocks. They then come a few at a time, since all at once would overflow the link beside a push.
+// seek has the node ask for what it lacks of some slots for as long as peers keep them. Its polls then show those slots,
+// so that peers which lack votes there seek them too. A node that has no room would only take it from newer votes.
+func (r *recovery) seek(first, last uint64) {
+	if r.window.joined && !r.load.shedding() && r.hasRoom() {
+		r.window.owe(first, last)
+	}
+}
+
+// seekShown seeks the slots before the usual ones in which a tally shows more votes than the node has.
+func (r *recovery) seekShown(tally *wire.VoteTally) {
+	w := r.window
+	for index := max(tally.First, w.oldestKept()); index < w.oldestTallied() && index-tally.First < uint64(len(tally.Slots)); index++ {
+		if int(tally.Slots[index-tally.First].Count) > cmp.Or(w.slot(index), &slot{}).count && !w.owes(index) && r.sameTime(tally) {
+			r.seek(index, index)
+		}
+	}
+}
+
+// followsBlocks reports whether a slot that peers will keep for a while is left to a later tally. The votes from before the start,
+// and those that a node has gone on without, are wanted later than the missed blocks. They then come a few at a time, since all at once would overflow the link beside a push.
 func (r *recovery) followsBlocks(index uint64) bool {
-	return index < r.window.start()>>slotBits && (r.pace.Pressed() || !r.window.filling() && r.pace.Backlog() > fetchOverlap/4)
+	w := r.window
+	old := index < w.start()>>slotBits || index < w.oldestTallied() && w.joined
+	return old && (r.pace.Pressed() || !w.filling() && r.pace.Backlog() > fetchOverlap/4)
 }
 
 // straggles reports whether an owed slot that is past the window lacks only its last few votes. They are asked of every peer.

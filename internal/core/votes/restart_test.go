@@ -190,7 +190,7 @@ func TestVotesFromBeforeTheStartFollowMissedBlocksOnlyWhilePeersKeepThem(t *test
 func TestVotesThatHaveWaitedForBlocksHaveManyTriesLeft(t *testing.T) {
 	t.Parallel()
 	n, holder, cast := restartUnder(t, 100, time.Second)
-	n.Contacts, n.pace.pressed, n.view[holder].Abilities = []*peer.Peer{n.view[holder]}, true, wire.Own()
+	n.Contacts, n.pace.pressed = []*peer.Peer{n.view[holder]}, true
 	refused := 0
 	holder.filter = func(m wire.Message) wire.Message {
 		if b, ok := m.(*wire.VoteBatch); ok && refused < 25 {

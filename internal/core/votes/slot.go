@@ -25,6 +25,9 @@ type slot struct {
 	// watched has the votes that entered the network from this node, and may need a repair.
 	watched map[*wire.Vote]suspicion
 
+	// stranded is the own votes that were not seen to get out in their window, until a peer has shown the whole slot.
+	stranded []*wire.Vote
+
 	wants  int  // how often it was asked for
 	agreed bool // some peer had just these votes
 }
@@ -53,7 +56,7 @@ func (s *slot) add(v *wire.Vote) {
 // told notes a peer's sum of the slot.
 func (s *slot) told(from *peer.Peer, theirs wire.SlotSum) {
 	if theirs == s.whole && len(s.holders) < 2 && !slices.Contains(s.holders, from) {
-		s.holders = append(s.holders, from)
+		s.holders, s.stranded = append(s.holders, from), nil
 	}
 }
 

@@ -23,7 +23,7 @@ func TestVotesThatEndAtASentryWhichIsCutOffAreCountedAndMoreAreRefused(t *testin
 	validator.hideBehind(w.nodes[1:2])
 	before := w.vote(w.nodes[:1], rate, 2*time.Second)
 	sentry.cutUpstream(validator)
-	taken, refused := w.votePatiently(w.nodes[:1], rate, 12*time.Second)
+	taken, refused := w.votePatiently(w.nodes[:1], rate, retention+Window)
 	sentry.reaches, sentry.unready = nil, false
 	w.run(3 * time.Second)
 	after := w.vote(w.nodes[:1], rate, time.Second)

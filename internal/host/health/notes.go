@@ -140,6 +140,7 @@ func diagnose(s, earlier *Report, why chain.Reason) (notes []Note) {
 		"Most votes carry a time far from this machine's clock, and are dropped. Set the clock, as with NTP.")
 	note(s.Votes.Shedding, "votes_shed", "The network is offered more votes than it carries, so the loudest keys' are refused or shed.")
 	missed := dropped("vote_never_came")
+	missed -= min(missed, s.Events["votes_regained"]-earlier.Events["votes_regained"])
 	note(missed > max(fewVotes, (s.Votes.Delivered-earlier.Votes.Delivered)/100), "votes_missed",
 		"%d recent votes that peers had never reached this node. It was paused or cut off, or its downlink is too slow for them.", missed)
 	unspread := dropped("vote_not_spread") + dropped("vote_unacknowledged")

@@ -62,3 +62,15 @@ func TestGatheredSchedulesGatherTheirVotes(t *testing.T) {
 func TestAVoterWhosePeersAllHaveWrongClocksMayRefuse(t *testing.T) {
 	sweep(t, named("1170v"))
 }
+
+// In each, some votes had reached only some nodes when their window ended. See journal/votes-sought.md.
+func TestVotesThatFaultsHoldUpPastTheirWindowStillSpread(t *testing.T) {
+	for _, name := range []string{"191200316v", "191200804v"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, v := range counted(run(t, named(name)[0].draw())) {
+				t.Errorf("%s: %s", v.Rule, v.Detail)
+			}
+		})
+	}
+}

@@ -187,14 +187,6 @@ func TestAGuardWhoseBurstIsUnderATrainBreaksNoPromise(t *testing.T) {
 	l.wantPromisesFrom(t, 0)
 }
 
-// The node finds a guard only by tripping it, and takes no vote that is over 8 s old: see journal/bugs/udp-flood-guard.md.
-func TestAGuardThatBarsForLongerThanTheWindowLosesNoVotes(t *testing.T) {
-	knownbug.Expect(t, "breaks a promise")
-	l := newLAN(t, 4, 1, "duration=81s") // the start's trains may trip it before any vote, and it is tripped again after a minute
-	l.ownLink(l.other).Down = scenario.Limits{PolicerPPS: 4000, PolicerBurst: 1000, PolicerBarMs: 9500}
-	l.wantPromisesFrom(t, 0)
-}
-
 // Each outage begins while a block arrives, as the bar of a guard against floods would.
 // A third into it, the blocks before have shown that it is none. Near its end the node cannot tell.
 func TestOutagesAmidBlocksLeaveASoundDownlinkFast(t *testing.T) {

@@ -14,6 +14,9 @@ const barePush = 1
 // bareBurst is the most bytes by which it lets a push run ahead, since the answers to its pulls are in the queue too.
 const bareBurst = 150_000
 
+// guardedBurst is that of a node behind a guard against floods. More trips smaller guards.
+const guardedBurst = 10_000
+
 func (n *node) behind() bool { return n.Behind != nil && n.Behind() }
 
 func (n *node) adviceToGive() advice {
@@ -22,7 +25,7 @@ func (n *node) adviceToGive() advice {
 		a.push, a.burst = barePush, min(a.burst, bareBurst)
 	}
 	if n.Uplink.Congestion().Guarded {
-		a.burst = minBurst
+		a.burst = guardedBurst
 	}
 	return a
 }

@@ -160,7 +160,9 @@ const (
 	// What trips it is leastFlood bytes, at burstiness times the last second's rate. Less takes more outages for a guard.
 	leastFlood, burstiness = longTrain * fullDatagram, 3
 	// Trains are so rare that few outages begin amid one, so leastTrainFlood is enough there.
-	leastTrainFlood = 2 * shortTrain * fullDatagram
+	leastTrainFlood = shortTrain / 2 * fullDatagram
+	// A guarded peer is sent guardedTurn datagrams back to back. More trips smaller guards, and fewer takes more system calls.
+	guardedTurn = 8
 	// Its limit is guardRoom times the rate that had come, or the load since. Less makes blocks slower, and more trips smaller guards again.
 	// At least leastGuarded bytes a second count as having come. The shortest limit lasts briefGuard, for half of which peers are told of it.
 	guardRoom, leastGuarded, briefGuard = 2, 4 * wire.Mbit, 2 * lastingHold

@@ -267,6 +267,9 @@ func (e *Estimator) FlowRate(to *peer.Peer) float64 {
 
 // ShortTurn implements uplink.Feedback.
 func (e *Estimator) ShortTurn(to *peer.Peer) (datagrams int, ok bool) {
+	if to.Guarded {
+		return guardedTurn, true
+	}
 	if f := e.flows.Find(to); f != nil && f.depth.shallow(e.env.Now()) {
 		return f.depth.longest, true
 	}

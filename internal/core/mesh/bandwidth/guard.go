@@ -107,8 +107,9 @@ func (e *Estimator) heedGuard(at env.Time, carrier wire.Type, bytes int) {
 	if carrier == wire.TypeTrain {
 		data = 0
 	}
+	again := e.guard.at < e.guard.until
 	switch now := e.env.Now(); {
-	case e.guard.add(at, bytes, data) && e.table != nil && len(e.table.Within(ident.Subtree{})) > 1: // a lone peer may just have restarted
+	case e.guard.add(at, bytes, data) && e.table != nil && (again || len(e.table.Within(ident.Subtree{})) > 1): // once, a lone peer may just have restarted
 		e.env.Count(e.down.cuts)
 		e.down.set(now, e.guard.limit(), e.guard.hold)
 		e.down.guarded = true

@@ -38,7 +38,7 @@ func (e *Estimator) onTimer(d *direction) {
 		e.schedule(d, open) // the train was lost or declined, or waits in a deep queue
 		return
 	}
-	if d == &e.up && e.reserved() {
+	if d == &e.up && e.reserved() || d == &e.down && e.Congestion().Guarded { // a train would trip the guard
 		d.timer.Reset(quietPoll)
 		return
 	}

@@ -24,6 +24,8 @@ type Peer struct {
 
 	// UpKbit and DownKbit are the rates that the peer claims. Zero is unknown.
 	UpKbit, DownKbit uint32
+	// Guarded says that a burst may have the peer cut off for seconds, by a guard against floods.
+	Guarded bool
 	// Depth is the depth of the subtree that the peer says it knows completely.
 	Depth uint8
 	// Reachable says that strangers can open a session with the peer: it is not behind NAT.

@@ -1,0 +1,107 @@
+package votes
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+func TestANodeThatIsAwayForLessThanVotesAreKeptLosesNone(t *testing.T) {
+	t.Parallel()
+	for name, leave := range absences {
+		for _, span := range []time.Duration{9 * time.Second, 13 * time.Second, 17 * time.Second} {
+			t.Run(name+","+span.String(), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, 4, 0)
+				n, others := w.nodes[0], w.nodes[1:]
+				cast := w.vote(others, 200, retention+Window) // so that nothing is owed for the start
+				leave(n, true)
+				cast = append(cast, w.vote(others, 200, span)...)
+				leave(n, false)
+				n.do(func() {})
+				w.run(tellingTime)
+				if w.expect(w.nodes, cast, 1); n.missed > 0 {
+					t.Errorf("readers were told of %d votes", n.missed)
+				}
+			})
+		}
+	}
+}
+
+// Each side hears its own nodes throughout, so none knows that it lacks anything until they meet.
+func TestSidesThatMeetAfterTheWindowExchangeTheirVotes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12, 0)
+	w.run(retention + Window)
+	w.part(w.nodes[:6])
+	cast := w.vote(w.nodes, 10, 3*time.Second)
+	w.run(2 * Window)
+	w.part(nil)
+	w.run(tellingTime)
+	w.expect(w.nodes, cast, 1)
+}
+
+// The voter's uplink is still too full for it to serve other votes.
+func TestVotesThatTheirVoterGaveUpAreFetchedFromIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 0)
+	voter := w.nodes[0]
+	w.run(retention + Window)
+	w.part(w.nodes[:1])
+	cast := w.vote(w.nodes[:1], 10, time.Second)
+	w.run(2 * Window)
+	w.part(nil)
+	w.clock.Every(time.Millisecond, func() { voter.relay.outbox.unsentBytes = 1 << 30 })
+	w.run(retention)
+	if voter.givenUp() != len(cast) || !voter.relay.outbox.pressed() {
+		t.Fatalf("the voter has given up %d of %d votes", voter.givenUp(), len(cast))
+	}
+	w.expect(w.nodes, cast, 1)
+}
+
+func TestOldVotesWaitForMissedBlocks(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 0)
+	n := w.nodes[0]
+	w.run(retention + Window)
+	w.part(w.nodes[:1])
+	cast := w.vote(w.nodes[1:], 20, time.Second)
+	w.run(2 * Window)
+	n.pace.pressed = true
+	w.part(nil)
+	w.run(3 * time.Second)
+	w.expect(w.nodes[:1], cast, 0)
+	n.pace.pressed = false
+	w.run(2 * time.Second)
+	w.expect(w.nodes[:1], cast, 1)
+}
+
+func TestFingerprintsAreBoundedAndLetNoReplayIn(t *testing.T) {
+	t.Parallel()
+	const perSlot = 1000
+	w := newWorld(t, 1, 0)
+	n := w.nodes[0]
+	var votes []*wire.Vote
+	for index := range uint64(2 * keptPrints / perSlot) {
+		for i := range uint64(perSlot) {
+			vote := &wire.Vote{Time: n.window.now() + index<<slotBits, Rank: uint16(i)}
+			vote.Name(n.self, nil)
+			n.window.add(vote)
+			votes = append(votes, vote)
+		}
+		n.window.retire(n.window.slotOf(votes[len(votes)-1]))
+	}
+	kept := 0
+	for _, prints := range n.window.prints.bySlot {
+		kept += len(prints)
+	}
+	if kept > keptPrints || kept < keptPrints*9/10 {
+		t.Errorf("%d fingerprints are kept", kept)
+	}
+	for i, vote := range votes {
+		if n.window.open(vote, vote.Time, 0) {
+			t.Fatalf("vote %d would be taken again", i)
+		}
+	}
+}

@@ -59,7 +59,7 @@ A seal with no end was not planned. An operator who has just lost a key should n
 - Without trusted nodes, a node that missed a key's return got its blocks by a restart. Now they have to be named, or the key listed for a moment.
 - Without trusted nodes, one accomplice can feed a joiner or a long-stopped node for its own 90 minutes. It took three, and had a ceiling. The key's rate and the pool for late blocks still bound it.
 - A sealed key's expired block is a gap below a hole, or if only a contact's contact has it.
-- A joiner gets its gap for blocks that a release before the seventh has evicted only once those would have expired.
+- A joiner gets its gap for blocks that a release before the seventh has evicted only once those would have expired. [At first it got none](bugs/joiner-waits-for-evicted-blocks.md).
 
 `missedlist_test.go` shows the note and both remedies for the first two. [The arguments](assumptions.md#keys-that-leave) say why, and a second reader [measured two other rules](assumptions.md#what-trusted-nodes-could-do-for-keys).
 

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"github.com/larkcast/larkcast/internal/core/chain/history"
+	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/publish"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
@@ -14,6 +15,7 @@ import (
 
 // The types of the parts that the chain's users meet.
 type (
+	Declined      = intake.Declined
 	Request       = publish.Request
 	Opening       = publish.Opening
 	Building      = publish.Building

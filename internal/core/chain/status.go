@@ -13,6 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 const (
@@ -43,6 +44,8 @@ type Status struct {
 	Overruled []ident.Key
 	Declined  []intake.Declined
 	Excluded  []history.Exclusion
+	// Evicted has the last of some runs of blocks that peers know of and no longer hold, though they have not expired.
+	Evicted []store.Position
 	// Capped has a version of some of the numbers whose further versions are left out, confirmed or not.
 	Capped []*block.Header
 	// Proposals has some of the checkpoint's positions at which history does not begin, and Proposed counts them all.
@@ -65,7 +68,7 @@ func (c *Chain) Status() Status {
 	}
 	s.Ready = s.Why == ""
 	s.Excluded, s.Departed, s.Capped = c.endings.Exclusions(), c.heads.DepartedKeys(), c.logs.Capped()
-	s.Overruled = c.agreement.Overruled()
+	s.Overruled, s.Evicted = c.agreement.Overruled(), c.endings.Evictions()
 	s.Proposals, s.Proposed = c.bases.Proposals()
 	for _, l := range c.heads.Claimed() {
 		blocks, bytes := c.backlog(l)

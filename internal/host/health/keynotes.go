@@ -33,10 +33,12 @@ func (m *Monitor) twinNotes() []Note {
 }
 
 // retiredNotes names the keys that are retired at a hash which is not that of the block held here, or above their last block.
+// A node whose application declines a block does not find the last one.
 func (n Node) retiredNotes(s *chain.Status) (notes []Note) {
 	caughtUp := s.Ready && s.BacklogBlocks == 0
 	for _, r := range n.Network.Retired {
-		if last := n.Store.Latest(r.Key); caughtUp && last != nil && last.Seq < r.Seq {
+		declined := slices.ContainsFunc(s.Declined, func(d chain.Declined) bool { return d.Header.Producer == r.Key })
+		if last := n.Store.Latest(r.Key); caughtUp && !declined && last != nil && last.Seq < r.Seq {
 			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file or the members retire %s at block %d, but the last block that this node "+
 				"has found is %d, with hash %s. If no node that is away has a later one, mend the entry.", r.Key, r.Seq, last.Seq, last.Hash)})
 		}

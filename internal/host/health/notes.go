@@ -32,7 +32,8 @@ const forcing = "If the others are gone for good, run `larkcast force-ready`, or
 	"A network of one node needs the line `confirmations = 0` in its network file."
 
 // Including tells how to make nodes take a removed producer's last blocks.
-const Including = "To take it, put the key under [[retired]] in the network file or the members, with the seq, hash and lineage of the last block of each branch."
+const Including = "To take it, put the key under [[retired]] in the network file or the members, with the seq, hash and lineage of the last block of each branch. " +
+	"If the key was stolen, do that only for a block that you know to be its owner's."
 
 // UnreadyNote says why a node is not ready.
 func UnreadyNote(why chain.Reason) Note {
@@ -74,6 +75,10 @@ func producerNotes(s *chain.Status) (notes []Note) {
 		}
 		notes = append(notes, Note{"block_excluded", fmt.Sprintf("A peer holds block %d of %s, with hash %s and lineage %s, and it may have been confirmed. "+
 			"That key is no longer a producer here, and the node takes %s. %s", e.Header.Seq, e.Header.Producer, e.Header.Hash, network.EndAt(e.Header).Lineage, taken, Including)})
+	}
+	for _, last := range s.Evicted {
+		notes = append(notes, Note{"blocks_evicted", fmt.Sprintf("A peer knows of blocks of %s up to %d, has removed that key, and holds none of them. "+
+			"That producer's streams wait. They go on if a node that has the blocks returns, and get a gap once those would have expired.", last.Producer, last.Seq)})
 	}
 	for _, h := range s.Capped {
 		notes = append(notes, Note{"too_many_versions", fmt.Sprintf("Block %d of %s has as many versions as a node takes. Streams leave out any further one, "+

@@ -68,13 +68,17 @@ func (r Retired) Check() error {
 	switch {
 	case r == Retired{Key: r.Key, Sealed: true}:
 	case r.Seq < 1 || r.Seq > math.MaxInt64:
-		return fmt.Errorf("seq is %d: use the sequence number of the producer's last block", int64(r.Seq))
+		return wrongSeq(r.Seq)
 	case r.Hash == ident.Hash{}:
 		return errors.New("hash is missing: use the hash of the producer's last block")
 	case r.Sealed && r.Lineage == 0:
-		return errors.New("lineage is missing, and a sealed key's end needs it: copy it from `ends` in the status")
+		return errors.New("lineage is missing, and a sealed key's end needs it: copy it from `ends` in the status, or from GET /v1/ends/KEY/SEQ")
 	}
 	return nil
+}
+
+func wrongSeq[N int64 | uint64](seq N) error {
+	return fmt.Errorf("seq is %d: use the sequence number of the producer's last block", seq)
 }
 
 // retirements is the entries of one list so far.
@@ -123,6 +127,9 @@ func (n *Network) retire(entry fileRetired, earlier retirements) error {
 	r := Retired{Seq: uint64(entry.Seq), Sealed: entry.Sealed}
 	if err := parseKey(&r.Key, entry.Key); err != nil {
 		return fmt.Errorf("key: %w", err)
+	}
+	if entry.Seq < 0 {
+		return wrongSeq(entry.Seq)
 	}
 	if err := r.Hash.UnmarshalText([]byte(entry.Hash)); err != nil && entry.Hash != "" {
 		return fmt.Errorf("hash: %w: use the hash of the producer's last block", err)

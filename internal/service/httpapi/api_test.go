@@ -175,6 +175,8 @@ func TestEveryOperationOfTheFileWorksAsDescribed(t *testing.T) {
 		equal(t, c.json("POST /v1/blocks", "one", 200), object{"producer": key, "seq": 1, "hash": hash})
 		equal(t, c.json("POST /v1/blocks?seq=1&wait=1m", "one", 200)["seq"], 1)
 		equal(t, string(c.call("GET /v1/blocks/0x"+strings.ToUpper(key)+"/1?hash="+hash, "", 200)), "one")
+		equal(t, c.json("GET /v1/ends/"+key+"/1?hash="+hash, "", 200)["ends"], c.json("GET /v1/status", "", 200)["ends"])
+		c.refused("GET /v1/ends/"+key+"/2", "", 404, "not_found")
 		checkpoint := c.json("GET /v1/checkpoint", "", 200)["cursor"].(string)
 		c.call("POST /v1/blocks?seq=2&label=height%202&producer="+key, "two", 200)
 		equal(t, c.json("POST /v1/blocks?seq=2", "two", 409)["next"], 3)

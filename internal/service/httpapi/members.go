@@ -18,6 +18,18 @@ func (a api) members(w http.ResponseWriter, _ *http.Request) error {
 	return a.large.reply(w, membersAnswer, func() (any, error) { return a.node.Members(), nil })
 }
 
+func (a api) endsAt(w http.ResponseWriter, r *http.Request) error {
+	id, err := parseBlockID(r)
+	if err != nil {
+		return err
+	}
+	ends, err := a.node.EndsAt(id)
+	if err != nil {
+		return err
+	}
+	return reply(w, http.StatusOK, map[string][]larkcast.Retired{"ends": ends})
+}
+
 // setMembers is strict, because a list that was misspelt or left out would remove every key in it.
 func (a api) setMembers(w http.ResponseWriter, r *http.Request) error {
 	body, err := readBody(r, "list of members", maxMembersJSON)

@@ -11,7 +11,8 @@ import (
 const maxKnots = 4096
 
 // BranchEnds returns the highest of a producer's headers that no other header here follows, one for each lineage, and at most so many.
-// The latest header is among them even if its block has expired. A block below a hole is not, since its successor may be the missing one.
+// The latest header is among them even if its block has expired, or never came. So is the block below each hole: its successor may be
+// on no disk, as when every node has rejected it, and then nothing leads down from the latest.
 func (s *Store) BranchEnds(producer ident.Key, most int) (ends []*block.Header) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -38,6 +39,12 @@ func (s *Store) BranchEnds(producer ident.Key, most int) (ends []*block.Header) 
 		if versions, next := h.versions(seq), h.versions(seq+1); len(next) > 0 || len(versions) > 1 {
 			add(headersOf(versions), append(headersOf(next), h.latest))
 		}
+	}
+	for _, r := range slices.Backward(h.ranges) {
+		if len(ends) == most {
+			break
+		}
+		add(headersOf(h.versions(r.Last)), nil)
 	}
 	return ends
 }

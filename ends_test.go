@@ -86,3 +86,34 @@ func TestARightEndAboveARejectedBlockIsNotCalledWrong(t *testing.T) {
 		}
 	})
 }
+
+// The operator and the chain each retire a key in their own way. The chain then reads the members, and sets them again.
+func TestTheMembersInForceCanBeSetAgain(t *testing.T) {
+	t.Parallel()
+	key := newKeys(1)[0]
+	end := larkcast.Retired{Key: key, Seq: 3, Hash: larkcast.Hash{1}, Lineage: 1}
+	sealedEnd := end
+	sealedEnd.Sealed = true
+	for _, c := range []struct{ inFile, set larkcast.Retired }{
+		{larkcast.Retired{Key: key, Sealed: true}, sealedEnd},
+		{sealedEnd, larkcast.Retired{Key: key, Sealed: true}},
+		{larkcast.Retired{Key: key, Seq: 3, Hash: end.Hash}, end},
+	} {
+		nodetest.Virtual(t, func(t *testing.T) {
+			net := nodetest.New(t, 1)
+			net.Network.Retired = []larkcast.Retired{c.inFile}
+			net.Write()
+			m := net.StartAll()[0]
+			members := m.Members()
+			members.Retired = []larkcast.Retired{c.set}
+			must(t, m.SetMembers(members))
+			members = m.Members()
+			must(t, m.SetMembers(members))
+			must(t, m.Close())
+			must(t, m.Start().SetMembers(members))
+			if got := m.Members().Retired; len(got) != 2 || !slices.Equal(got, members.Retired) {
+				t.Errorf("the entries were %v, and are %v", members.Retired, got)
+			}
+		})
+	}
+}

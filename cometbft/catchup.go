@@ -83,7 +83,8 @@ func (n *Node) keepUp() error {
 			}
 		}
 		stalled := watch.still(rs) >= stallTime && rs.Step != cstypes.RoundStepNewHeight
-		if !stalled && n.chain.frontier() <= rs.Height+1 {
+		// A node with a wrong clock hears no votes that show its lag. Peers may lie, so their word is worth one request at each height.
+		if !stalled && n.chain.frontier() <= rs.Height+1 && (rs.Height == asked.height || !n.mostPeersHave(rs.Height+1)) {
 			continue
 		}
 		if rs.Height != asked.height {
@@ -105,6 +106,17 @@ func (n *Node) keepUp() error {
 		watch = stopwatch{}
 	}
 	return nil
+}
+
+// mostPeersHave reports whether over half of the peers have told that they have stored a block.
+func (n *Node) mostPeersHave(height int64) bool {
+	all, have := n.comet.Switch().Peers().List(), 0
+	for _, peer := range all {
+		if peer.(*streamPeer).GetHeight() >= height {
+			have++
+		}
+	}
+	return have > len(all)/2
 }
 
 // awaitSync waits until state sync and block sync are over, or the node ends.

@@ -25,8 +25,8 @@ type chain struct {
 	members map[larkcast.Key]voted // their keys
 }
 
-// voted is the highest heights at which a validator has voted at all, and for a block.
-type voted struct{ atAll, forBlock int64 }
+// voted is the highest heights at which a validator has voted at all, for a block, and with a vote that was not late.
+type voted struct{ atAll, forBlock, inTime int64 }
 
 func keyOf(public crypto.PubKey) (larkcast.Key, bool) {
 	if key, ok := public.(ed25519.PubKey); ok && len(key) == ed25519.PubKeySize {
@@ -76,11 +76,14 @@ func (c *chain) current() int64 {
 	return c.height
 }
 
-func (c *chain) sawVote(voter larkcast.Key, height int64) {
+func (c *chain) sawVote(voter larkcast.Key, height int64, late bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if highest, ok := c.members[voter]; ok {
-		c.members[voter] = voted{max(highest.atAll, height), highest.forBlock}
+		if highest.atAll = max(highest.atAll, height); !late {
+			highest.inTime = max(highest.inTime, height)
+		}
+		c.members[voter] = highest
 	}
 }
 
@@ -96,17 +99,18 @@ func (c *chain) sawBlockVote(voter larkcast.Key, height int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if highest, ok := c.members[voter]; ok {
-		c.members[voter] = voted{highest.atAll, max(highest.forBlock, height)}
+		highest.forBlock = max(highest.forBlock, height)
+		c.members[voter] = highest
 	}
 }
 
-// unheard returns the other members of which the broadcast has brought no vote in the last two heights.
+// unheard returns the other members of which the broadcast has brought no vote in the last two heights, or only late ones.
 func (c *chain) unheard(self larkcast.Key) addresses {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	silent := addresses{}
 	for key, highest := range c.members {
-		if key != self && highest.atAll < max(1, c.height-2) {
+		if key != self && highest.inTime < max(1, c.height-2) {
 			silent[[crypto.AddressSize]byte(ed25519.PubKey(key[:]).Address())] = true
 		}
 	}

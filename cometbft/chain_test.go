@@ -61,7 +61,7 @@ func TestAThirdOfThePowerShowsHowFarTheChainHasCome(t *testing.T) {
 		for _, piece := range pieces {
 			c.judgeVote(larkcast.Vote{Voter: voter, Data: piece})
 		}
-		c.sawVote(voter, height)
+		c.sawVote(voter, height, false)
 	}
 	vote(first, math.MaxInt64, []byte("a block"))
 	vote(larkcast.Key{1}, math.MaxInt64, []byte("a block"))
@@ -70,6 +70,17 @@ func TestAThirdOfThePowerShowsHowFarTheChainHasCome(t *testing.T) {
 	want(50, 50)
 	vote(second, 51, nil)
 	want(51, 50) // after a vote for nil, the height's block is still to be made
+}
+
+func TestAValidatorWhoseVotesComeLateIsUnheard(t *testing.T) {
+	set, _ := types.RandValidatorSet(1, 10)
+	var c chain
+	c.enter(state.State{LastBlockHeight: 9, LastValidators: set, Validators: set, NextValidators: set})
+	for _, late := range []bool{true, false} {
+		if c.sawVote(proposerOf(set), 10, late); (len(c.unheard(larkcast.Key{})) == 1) != late {
+			t.Errorf("after a vote with late = %v, %v are unheard", late, c.unheard(larkcast.Key{}))
+		}
+	}
 }
 
 func TestValidatorKeysThatLarkcastRefusesAreLeftOut(t *testing.T) {

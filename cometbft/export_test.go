@@ -39,7 +39,7 @@ func SplitNoProposal() {
 
 // SawVote tells the node that a validator has voted for a block at a height.
 func (n *Node) SawVote(voter larkcast.Key, height int64) {
-	n.chain.sawVote(voter, height)
+	n.chain.sawVote(voter, height, false)
 	n.chain.sawBlockVote(voter, height)
 }
 
@@ -59,6 +59,13 @@ func Stamp(height int64) string { return string(encodeStamp(height)) }
 func (n *Node) TakePassed(v *types.Vote) error {
 	n.askHeights()
 	return n.takePassed(&streamPeer{}, &consensuspb.Vote{Vote: v.ToProto()})
+}
+
+// EarlyVotes counts the passed votes that wait for their height.
+func (n *Node) EarlyVotes() int {
+	count := make(chan int)
+	n.inbox.enqueue(func() { count <- len(n.inbox.early) })
+	return <-count
 }
 
 // Swap is a search in which a peer is swapped.

@@ -182,7 +182,7 @@ func (in *inbox) addVote(v larkcast.Vote) {
 	whole, dropped := in.voters[v.Voter].add(v)
 	in.count(&in.stats.Dropped, dropped)
 	if whole != nil {
-		in.chain.sawVote(v.Voter, whole.Height)
+		in.chain.sawVote(v.Voter, whole.Height, v.Late)
 	}
 }
 

@@ -3,11 +3,13 @@ package cometbft
 import (
 	"slices"
 	"testing"
+	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/larkcast/larkcast"
@@ -115,4 +117,42 @@ func TestALowerHeightVoidsTheKeysEarlierProposals(t *testing.T) {
 	if want := []int64{1, 0, 0, 1, 5, 0, 4}; !slices.Equal(heights, want) {
 		t.Errorf("the heights are %v, want %v", heights, want)
 	}
+}
+
+func TestAProposalOutOfTurnHoldsUpNoLaterOne(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		network, ctx := nodetest.New(t, 4), nodetest.Context(t)
+		producer, reader := network.Members[0], network.Members[1]
+		n := &Node{ctx: ctx, log: log.NewNopLogger()}
+		reader.Config.Judges.Blocks = each(n.chain.judgeProposal)
+		network.StartAll()
+		key := producer.Key()
+		own := types.NewValidatorSet([]*types.Validator{types.NewValidator(ed25519.PubKey(key[:]), 1)})
+		others, _ := types.RandValidatorSet(1, 1)
+		n.chain.enter(state.State{LastBlockHeight: 6, LastValidators: others, Validators: own, NextValidators: others})
+		n.lark = reader.Node
+		in, err := newInbox(n, nil)
+		nodetest.Must(t, err)
+		var got recorder
+		in.to = &got
+		go func() { _ = in.readBlocks(positions{}) }() // until the test ends
+
+		var root string
+		for _, height := range []int64{8, 500, 7} { // out of turn, far ahead, and due
+			p, parts := someProposal(turn{height, 0}, 100)
+			body, err := encodeProposal(p, parts)
+			nodetest.Must(t, err)
+			_, err = producer.SubmitDraft(ctx, larkcast.Draft{Label: turn{height, 0}.String(), Body: body})
+			nodetest.Must(t, err)
+			root = string(parts.Hash())
+		}
+		for time.Sleep(5 * time.Second); len(in.arrived) > 0; {
+			(<-in.arrived)()
+		}
+		nodetest.Must(t, in.giveProposals(&cstypes.RoundState{Height: 7, Validators: own}))
+		if in.release(7); !slices.Equal(got.given, []string{"proposal " + root, "part " + root}) || in.positions[key].Seq != 2 {
+			t.Errorf("consensus got %q, and the position is %v", got.given, in.positions[key])
+		}
+	})
 }

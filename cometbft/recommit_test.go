@@ -1,6 +1,7 @@
 package cometbft_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -76,6 +77,29 @@ func TestAPassedVoteThatOutrunsTheLastHeightsVotesCounts(t *testing.T) {
 		rs := state.GetRoundState()
 		return rs.Height == 2 && rs.Votes.Precommits(0).GetByIndex(early.ValidatorIndex) != nil
 	})
+}
+
+func TestPassedVotesWaitOnceEachWhileTheNodeSyncs(t *testing.T) {
+	e := embed(t, 2, 2)
+	node := e.run()
+	for _, height := range []int64{2, 5} {
+		vote := &types.Vote{Type: typespb.PrevoteType, Height: height, ValidatorAddress: e.nodes[1].Validator.Address, Signature: nodetest.Random(64)}
+		must(t, errors.Join(node.TakePassed(vote), node.TakePassed(vote)))
+	}
+	if kept := node.EarlyVotes(); kept != 2 || !node.Comet().ConsensusReactor().WaitSync() {
+		t.Errorf("%d votes wait", kept)
+	}
+}
+
+// The wait before a height is no stall, and no vote shows that the chain has gone on.
+func TestANodeThatHearsNoVotesCatchesUpOnItsPeersWord(t *testing.T) {
+	e, node, _ := oneOfFour(t, func(e *embedded) { e.config.Comet.Consensus.TimeoutCommit = time.Hour })
+	e.gossiper(e.startPlain(1)).tell(node, 2)
+	nodetest.Until(t, "the node asks", func() bool { return node.Stats().CatchUps > 0 })
+	time.Sleep(time.Second)
+	if asked := node.Stats().CatchUps; asked != 1 {
+		t.Errorf("a false height has caused %d requests", asked)
+	}
 }
 
 func TestANodeThatLagsDefersTheTopicsTransactions(t *testing.T) {

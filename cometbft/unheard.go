@@ -90,17 +90,16 @@ func (n *Node) takePassed(from *streamPeer, raw *consensuspb.Vote) error {
 		return err
 	}
 	v := m.(*consensus.VoteMessage).Vote
-	if !n.unheard.Load().has(v) || n.comet.ConsensusReactor().WaitSync() {
+	if !n.unheard.Load().has(v) {
 		return nil
 	}
-	// The votes that end this height may be ahead of it in the queue of consensus, or still on their way by broadcast.
+	// No peer passes a vote twice, so one for a later height waits, also while the node syncs.
 	rs := n.consensus.GetRoundState()
-	early := v.Height == rs.Height+1
-	if early {
-		in := n.inbox
-		in.enqueue(func() { in.early, _ = push(in.early, passedVote{v, from.key}, maxEarlyVotes) })
+	if in := n.inbox; v.Height > rs.Height {
+		in.enqueue(func() { in.keepEarly(passedVote{v, from.key}) })
 	}
-	if early || takesVote(rs, v) {
+	// The votes that end this height may be ahead of the next one's in the queue of consensus.
+	if !n.comet.ConsensusReactor().WaitSync() && (v.Height == rs.Height+1 || takesVote(rs, v)) {
 		_, err = n.consensus.AddVote(v, sourceID(from.key))
 	}
 	return err
@@ -112,6 +111,13 @@ const maxEarlyVotes = 256
 type passedVote struct {
 	*types.Vote
 	from larkcast.Key
+}
+
+// keepEarly keeps one copy of a vote, of which each peer passes one.
+func (in *inbox) keepEarly(v passedVote) {
+	if !slices.ContainsFunc(in.early, func(kept passedVote) bool { return bytes.Equal(kept.Signature, v.Signature) }) {
+		in.early, _ = push(in.early, v, maxEarlyVotes)
+	}
 }
 
 // giveEarly gives consensus the passed votes that came before their height. It ignores those that it has.

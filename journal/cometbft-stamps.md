@@ -40,6 +40,8 @@ A model ran these on processes, with a slow application on the full nodes, cache
 | Validators that discard results restart, beside a node that lags. | twice | once | once |
 | Eight that have failed are sent again at once, through a node that lags. | all | all | all |
 
+In mixed chains, with the validators on one release and the full node on the other, the resends all came and a pause of 35 s repeated nothing. The cut's nonces came in 2 s through a full node with stamps, and were still withheld by one of `977975b4`.
+
 ## What is left
 
 - The index of committed transactions is bounded, and cannot read pruned blocks. Beyond that the cache and `CheckTx` decide.

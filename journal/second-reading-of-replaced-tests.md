@@ -7,7 +7,7 @@ and read the diffs of the checker, the clients' record, the audit, CI's jobs, th
 
 | test | what had gone |
 | --- | --- |
-| `AnOldPeerCannotExtendARemovedKeyWhileAnotherIsMissing` | It stood for four tests of juries, but no longer had its own scene, an old peer with a block of great age. Nor had it the newcomer. Each of four holders now has a world of its own. |
+| `AnOldPeerCannotExtendARemovedKeyWhileAnotherIsMissing` | It stood for several tests of juries, but no longer had its own scene, an old peer with a block of great age. Nor had it the newcomer. Each of four holders now has a world of its own. |
 | `AStartWaitsForItsJurors` | Its scene, in which the thief's nodes answer a start first, had no successor. It is back as `NewcomersThatAnswerAStartFirstCannotExtendARemovedKey`. |
 | `DeliveryThroughRandomFaults` | Any `rejected` event could lack its body. Now only that of a block which its node has passed. 200 schedules hold. |
 
@@ -30,7 +30,7 @@ That is stricter than the old tests, most of which looked at one node. Those tha
 | The tests of a lying peer, and of a restart around a step of the clocks | No count at all | An estimate is allowed, and an exact count is not. |
 | `ProposalsAreJudgedByTurnWhereThatIsKnown`, in the connector | That a proposal for a far height is deferred | [Deferring silenced a validator](bugs/reset-with-the-same-genesis-silences-a-validator.md), and protected nothing. The design does not decide this one. |
 
-The tests that were deleted for earlier releases each need a peer that is now refused. One tester's script was fitted: a name in another Unicode form may give a note that names the cause, within the same 15 s. Its task allowed just that.
+The tests that were deleted for earlier releases each need a peer that is now refused. One tester's script was fitted: a name in another Unicode form may give a note that names the cause, within the same 15 s. To normalize names would part running networks.
 
 The checker has gained rules, and lost one excuse. It owes a confirmation only while enough trusted nodes are in reach, and accepts their quorum for a start. Without a list both are as before.
 A schedule's five minutes are now time on a processor. CI runs the same sweeps, and one more. Half of the combined schedules now have trusted nodes, so the same seeds are other runs.

@@ -89,7 +89,6 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [votes-reports](votes-reports.md) | what a stream is told: `late`, exact counts, estimates, and times that nobody has a count of |
 | [votes-sought](votes-sought.md) | fetching votes for as long as peers keep them, and fingerprints for clocks that are set back |
 | [small-guards](small-guards.md) | short turns for a node behind a guard with a small burst |
-| [assumptions-votes](assumptions-votes.md) | votes that cannot fit, and losses that look like something else |
 | [votes-recovery](votes-recovery.md) | tallies and filters, mute peers, and delivering at most once |
 | [votes-lease](votes-lease.md) † | a record on disk, so that no restart repeats a vote |
 | [votes-faults](votes-faults.md) † | what the random faults did to votes: fast clocks, lone voters, shuns |

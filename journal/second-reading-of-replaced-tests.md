@@ -10,6 +10,7 @@ and read the diffs of the checker, the clients' record, the audit, CI's jobs, th
 | `AnOldPeerCannotExtendARemovedKeyWhileAnotherIsMissing` | It stood for several tests of juries, but no longer had its own scene, an old peer with a block of great age. Nor had it the newcomer. Each of four holders now has a world of its own. |
 | `AStartWaitsForItsJurors` | Its scene, in which the thief's nodes answer a start first, had no successor. It is back as `NewcomersThatAnswerAStartFirstCannotExtendARemovedKey`. |
 | `DeliveryThroughRandomFaults` | Any `rejected` event could lack its body. Now only that of a block which its node has passed. 200 schedules hold. |
+| `VotesThatAreLostAroundAStepOfAllClocksAreTold` | Its upper bound, so any estimate passed. One may now not exceed the 250 votes of the cut. The worst is 188, where 56 were lost. |
 
 The product passed all of them.
 
@@ -29,6 +30,8 @@ That is stricter than the old tests, most of which looked at one node. Those tha
 | `AFullNodeWhosePeersHaveNoHeadersNamesItsConsumerUntilThatReadsThere` | That the node makes room alone | Only headers release blocks. It demands the name and the remedy. |
 | The tests of a lying peer, and of a restart around a step of the clocks | No count at all | An estimate is allowed, and an exact count is not. |
 | `ProposalsAreJudgedByTurnWhereThatIsKnown`, in the connector | That a proposal for a far height is deferred | [Deferring silenced a validator](bugs/reset-with-the-same-genesis-silences-a-validator.md), and protected nothing. The design does not decide this one. |
+
+Several tests of votes now cut a node off for 22 or 25 s, where it was 9 to 15. Votes are sought for longer, so a shorter cut loses none, and other tests demand that they come.
 
 The tests that were deleted for earlier releases each need a peer that is now refused. One tester's script was fitted: a name in another Unicode form may give a note that names the cause, within the same 15 s. To normalize names would part running networks.
 

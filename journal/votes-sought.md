@@ -44,7 +44,7 @@ With 30% loss at each end of a path, or 51% in all, the second row still lost up
 
 A restarted voter that hears only restarted peers cannot know which [lap](bugs/clocks-set-back-lose-votes.md) is free, and the nodes that kept running took its votes for replays.
 A record of laps on the voter's disk would not help one with a new disk, nor against a hostile voter. So a node now keeps 4 bytes of each forgotten vote's ID, up to 1 MB, and refuses by time and lap only beyond those.
-That moves the bound from a step of 20 s to 70 s in a storm, 8 minutes at 500 votes a second, and 35 at 20. [What is left](assumptions-votes.md#a-replay-or-a-new-vote).
+That moves the bound from a step of 20 s to 70 s in a storm, 8 minutes at 500 votes a second, and 35 at 20. [What is left](assumptions.md#a-replay-or-a-new-vote).
 
 ## A fall to a twentieth
 

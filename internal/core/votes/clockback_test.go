@@ -66,7 +66,7 @@ func TestVotesSpreadAfterClocksAreSetBackIntoATimeWithNoFreeLap(t *testing.T) {
 	w.expect(w.nodes, cast, 1)
 }
 
-// The node cannot tell the votes from replays: see journal/assumptions-votes.md.
+// The node cannot tell the votes from replays: see journal/assumptions.md.
 func TestVotesSpreadAfterClocksAreSetBackPastAllFingerprintsIntoATimeWithNoFreeLap(t *testing.T) {
 	knownbug.Expect(t, "were not delivered")
 	w, cast := voteWithNoFreeLap(t, (*world).dropFingerprints)
@@ -162,7 +162,7 @@ func TestVotesThatAreLostAroundAStepOfAllClocksAreTold(t *testing.T) {
 				t.Parallel()
 				w := newWorld(t, 4, 0)
 				n, voters := w.nodes[0], w.nodes[1:]
-				cast := w.vote(voters, 10, time.Minute)
+				cast, inCut := w.vote(voters, 10, time.Minute), 10*int((retention+Window).Seconds())
 				for pass := range 2 {
 					if pass == cutAt {
 						w.part(w.nodes[:1])
@@ -176,8 +176,8 @@ func TestVotesThatAreLostAroundAStepOfAllClocksAreTold(t *testing.T) {
 					}
 				}
 				w.run(by*time.Second + 2*countingTime)
-				if lost := n.expectTold(cast); n.missed < lost {
-					t.Errorf("%d votes were lost, and readers were told of %d", lost, n.missed)
+				if lost := n.expectTold(cast); n.missed < lost || n.missed > inCut {
+					t.Errorf("of %d votes in the cut %d were lost, and readers were told of %d", inCut, lost, n.missed)
 				}
 				w.expectNoExactCount()
 			})

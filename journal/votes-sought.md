@@ -60,3 +60,6 @@ That is a gain and no cure, so the known issue stays, in the row of votes that d
 ## Cost
 
 After a partition a node fetches up to 12 s more of votes, behind its missed blocks. A real loss is reported after about 20 s in place of 8. `drop_vote_never_came` now counts votes that are then regained, so the note `votes_missed` takes those off.
+
+Old votes could crowd out new ones on a downlink that has just recovered. In 12 simulated runs with 4,000 votes of 1 KB a second and falls from 100 to 2 Mbit/s, neither build lost a vote from 3 to 13 s after the recovery, and this one regained 2,500 to 16,000 older ones.
+On real processes that shared three cores of an overloaded machine, that case lost over 1% in 2 of 7 runs of this build, in 2 of 2 just before it, and in none of 4 of the last release. That is not traced.

@@ -3,6 +3,8 @@
 **Found by** the sweep at `0f7feb3c`. Its two wrong answers are [a restored block](restored-block-shows-a-fork.md) and [an error of the checker](vote-cast-microseconds-before-a-start.md).
 These are the others, traced by their records, logs and messages. None loses data. No fix was tried: each that we could think of would make a node ready on less evidence, or is not small.
 
+`9017t` came from a later sweep. Every node lost blocks 1 to 74, and the producer sought each at its 13 contacts, at the rate of Lists. That took 9.6 s, in which later blocks had all their receipts, signed ones too.
+
 ## Unready with nothing lacking
 
 | seed | for | cause |

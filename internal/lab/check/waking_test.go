@@ -73,7 +73,7 @@ func TestOnlyAQuorumMakesANodeReady(t *testing.T) {
 		{"one of them three times", with(listing(0, 1, 2, 3, 4), heard(everyone, false, 0, 0, 0)), early},
 		{"two of four, and the node is a third", with(listing(0, 1, 2, 5), heard(everyone, false, 0, 1)), nil},
 		{"two of four, and it is not listed", with(listing(0, 1, 2, 3), heard(everyone, false, 0, 1)), early},
-		{"an unlisted one, and it alone is listed", with(listing(5), heard(everyone, false, 0)), early},
+		{"an unlisted one, and it alone is listed, and has not confirmed the first block", with(listing(5), heard(everyone, false, 0)), breaks(check.EarlyConfirmation, check.ReadyEarly)},
 		{"three ready peers", heard(everyone, true, 0, 1, 2), nil},
 		{"two", heard(everyone, true, 0, 1), early},
 		{"two, where a block needs two confirmations", with(twoConfirmations, heard(everyone, true, 0, 1)), nil},

@@ -26,6 +26,7 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/cometbft"
 	"github.com/larkcast/larkcast/cometbft/internal/testnet"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -201,6 +202,20 @@ func TestWhatIsAcceptedInACutIsStampedAfterIt(t *testing.T) {
 	time.Sleep(time.Second) // for a node that does not wait to send it
 	peer.tell(node, 200)
 	peer.expect(cometbft.Stamp(200) + "resent")
+}
+
+func TestWhatIsAcceptedAsACutBeginsIsStampedAfterIt(t *testing.T) {
+	knownbug.Expect(t, "the peer got")
+	e, node, _ := oneOfFour(t)
+	lost := e.gossiper(e.startPlain(1))
+	lost.tell(node, 100)
+	lost.answer(func() {})
+	submit(t, node, "resent")
+	time.Sleep(cometbft.SilentPeer)
+	lost.leave(node)
+	next := e.gossiper(e.startPlain(2))
+	next.tell(node, 200)
+	next.expect(cometbft.Stamp(200) + "resent")
 }
 
 func TestTheSameMemoryCanBeSubmittedAgain(t *testing.T) {

@@ -41,12 +41,14 @@ A model ran these on processes, with a slow application on the full nodes, cache
 | Eight that have failed are sent again at once, through a node that lags. | all | all | all |
 
 In mixed chains, with the validators on one release and the full node on the other, the resends all came and a pause of 35 s repeated nothing. The cut's nonces came in 2 s through a full node with stamps, and were still withheld by one of `977975b4`.
+Five nodes went from `977975b4` to stamps one by one, and all 500 nonces that were sent meanwhile were committed once.
 
 ## What is left
 
 - The index of committed transactions is bounded, and cannot read pruned blocks. Beyond that the cache and `CheckTx` decide.
 - A user sends a transaction through one node, sees it fail, and sends it again through another that was cut off before the failure, within 4 s of that cut's start. It counts as the one that failed.
-  The cut node has written it to a stream, and cannot tell whether that copy is the one in the block. This comes from reading, and was not run.
+  The cut node has written it to a stream, and cannot tell whether that copy is the one in the block. To ask a peer before each first offer would end it.
+  `TestWhatIsAcceptedAsACutBeginsIsStampedAfterIt` shows the early stamp, and is expected to fail. The scene was not run on processes, on either layer.
 - A peer of `977975b4` checks only posts, against two minutes of blocks. A node that lags marks what it offers such a peer again, and keeps older entries for other peers.
 
 ## Cost

@@ -84,3 +84,8 @@ Nodes that start together and are not bootstrap nodes were not looked at.
 
 **A gap would not come.** In the test with a retention of seconds, a node that returned after the validators' first pruning still got every block.
 The serving cache was the wrong guess. The counts on disk fit each producer keeping its own blocks, and after the next pruning the gap came. Why they are kept was not found.
+
+## Validators that leave and return
+
+A key that leaves is sealed after 90 minutes, which needed no change here. A model checked that on processes, with clocks that jumped by 100 minutes at restarts of the whole chain.
+A validator left, returned after a jump, left again, and returned after another. One node missed the first return. Each time the validator then signed 8 of 8 blocks and proposed 2, all in round 0, and no node needed parts from catch-up.

@@ -39,7 +39,7 @@ func NewExpiredForks(node *local.Node, logs *logs.Set, wants *intake.Wants) *Exp
 
 // NoteHead compares records with a chosen peer, if either has any.
 func (fs *ExpiredForks) NoteHead(l *logs.Log, r *heads.Row, h wire.Head) {
-	if !h.HasEnds && l.Ends == 0 || !r.Chosen || !r.Peer.Abilities.Reads(wire.TypeAskEnds) {
+	if !h.HasEnds && l.Ends == 0 || !r.Chosen {
 		return
 	}
 	if fs.asks.Of(l).Take(fs.node.Now(), 1, endAsks, endAsks) {

@@ -46,6 +46,8 @@ type Status struct {
 	Excluded  []history.Exclusion
 	// Evicted has the last of some runs of blocks that peers know of and no longer hold, though they have not expired.
 	Evicted []store.Position
+	// Unsupplied has some blocks that streams wait for, and that every peer in reach has passed without the body.
+	Unsupplied []*block.Header
 	// Capped has a version of some of the numbers whose further versions are left out, confirmed or not.
 	Capped []*block.Header
 	// Proposals has some of the checkpoint's positions at which history does not begin, and Proposed counts them all.
@@ -68,7 +70,7 @@ func (c *Chain) Status() Status {
 	}
 	s.Ready = s.Why == ""
 	s.Excluded, s.Departed, s.Capped = c.endings.Exclusions(), c.heads.DepartedKeys(), c.logs.Capped()
-	s.Overruled, s.Evicted = c.agreement.Overruled(), c.endings.Evictions()
+	s.Overruled, s.Evicted, s.Unsupplied = c.agreement.Overruled(), c.endings.Evictions(), c.wants.Unsupplied()
 	s.Proposals, s.Proposed = c.bases.Proposals()
 	for _, l := range c.heads.Claimed() {
 		blocks, bytes := c.backlog(l)

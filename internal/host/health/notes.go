@@ -80,6 +80,10 @@ func producerNotes(s *chain.Status) (notes []Note) {
 		notes = append(notes, Note{"blocks_evicted", fmt.Sprintf("A peer knows of blocks of %s up to %d, has removed that key, and holds none of them. "+
 			"That producer's streams wait. They go on if a node that has the blocks returns, and get a gap once those would have expired.", last.Producer, last.Seq)})
 	}
+	for _, h := range s.Unsupplied {
+		notes = append(notes, Note{"body_missing", fmt.Sprintf("Peers have rejected block %d of %s, with hash %s, and have only its header. No node in reach has the body, so that producer's stream waits there. "+
+			"Bring back the producer or one of its replicas, or give this node the same judge.", h.Seq, h.Producer, h.Hash)})
+	}
 	for _, h := range s.Capped {
 		notes = append(notes, Note{"too_many_versions", fmt.Sprintf("Block %d of %s has as many versions as a node takes. Streams leave out any further one, "+
 			"even if it was confirmed, until you read it by its hash. Check where that key is signing.", h.Seq, h.Producer)})

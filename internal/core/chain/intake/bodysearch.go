@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -32,6 +33,20 @@ type bodySearch struct {
 	awaited   int64  // the bytes of the refills
 	fetched   uint64 // of those that were saved
 	outlived  uint64 // consumers keep the passed blocks up to here, whose bodies nobody has any more
+}
+
+// Unsupplied returns, for some producers, the first block at which streams wait because peers have only its header.
+func (ws *Wants) Unsupplied() (some []*block.Header) {
+	for _, l := range ws.bodies.sought {
+		needs := ws.backlogs.Of(l).search.needs
+		i := slices.IndexFunc(needs, func(n *need) bool {
+			return !l.Passed(n.header.Seq) && ws.inVain(n, local.GoneAfter) && !ws.node.Store.Has(n.header)
+		})
+		if i >= 0 && len(some) < local.MaxNamed {
+			some = append(some, needs[i].header)
+		}
+	}
+	return some
 }
 
 // reviewBodies ends the needs that are met or have lapsed, and seeks holders for the others.

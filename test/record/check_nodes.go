@@ -58,6 +58,8 @@ func (v *verdict) readiness(r *record) {
 		given := bootstraps
 		if node == validator {
 			given = sentries
+		} else if r.Trusted != nil {
+			given = r.Trusted
 		}
 		for _, peer := range given {
 			parted := r.any(began, s.To, func(f *fault) bool {

@@ -82,6 +82,10 @@ func (v *verdict) copies(r *record) {
 		if len(holders) < confirmations {
 			v.breach("few_copies", "node %d confirmed %v at %v, which only %v can have held", c.Node, c.Named, c.To, holders)
 		}
+		listed := slices.DeleteFunc(holders, func(n int) bool { return !slices.Contains(r.Trusted, n) })
+		if r.Trusted != nil && len(listed) < confirmations {
+			v.breach("few_trusted", "node %d confirmed %v at %v, which of the trusted nodes only %v can have held", c.Node, c.Named, c.To, listed)
+		}
 	}
 }
 

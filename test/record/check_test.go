@@ -61,6 +61,7 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"number_reused", func(r *record) { r.Jobs[0].Tries[0].From, r.Jobs[0].Tries[0].To = 11*second, 11*second }},
 		{"few_copies", func(r *record) { r.Jobs[0].Tries[0].Lackers = []int{1, 2, 3, 4, 6, 7, 8, 9, 10, 11} }},
 		{"few_copies", func(r *record) { cutOff(r, 5, 2) }},
+		{"few_trusted", func(r *record) { r.Trusted = trusted; cutOff(r, 0, 1, 2, 3) }},
 		{"retry_duplicated", func(r *record) { r.Reads[0].Events[2].Hash = r.Jobs[0].Hash }},
 		{"unsealed_published", func(r *record) { r.Abandoned = []try{{Status: 200}} }},
 		{"unsealed_published", func(r *record) { r.Abandoned = []try{{Status: 504, Named: block{Seq: 3}}} }},

@@ -27,6 +27,7 @@ var (
 	portFlag     = flag.Int("port", 26000, "the first node's UDP port, inside each run's own namespace")
 	faultsFlag   = flag.Duration("faults", 45*time.Second, "how long the faults go on")
 	appsFlag     = flag.Bool("apps", true, "add judges, a failing signer, topics, requests to peers and a surge of publishes")
+	trustedFlag  = flag.Bool("trusted", false, "list five nodes as trusted, in place of the bootstrap line")
 	outFlag      = flag.String("out", os.TempDir(), "where the folders of failing runs are kept")
 	checkFlag    = flag.String("check", "", "check this record.json again, and run nothing")
 	insideFlag   = flag.String("inside", "", "internal: the run's folder, once in the namespaces")
@@ -45,7 +46,7 @@ func main() {
 	switch {
 	case *checkFlag != "":
 		os.Exit(judge(*checkFlag))
-	case *binaryFlag == "" || *countFlag < 1 || *parallelFlag < 1 || flag.NArg() > 0:
+	case *binaryFlag == "" || *countFlag < 1 || *parallelFlag < 1 || flag.NArg() > 0 || *trustedFlag && *oldFlag != "":
 		flag.Usage()
 		os.Exit(couldNotRun)
 	case *insideFlag != "":

@@ -19,9 +19,10 @@ const (
 // The parts that nodes play.
 var (
 	bootstraps = []int{0, 1, 2}
-	keepers    = []int{0, 1} // never lose their disks
-	signers    = []int{5, 6} // call one outside signer, each behind a guard of its own
-	twins      = []int{7, 8} // have one node.key
+	keepers    = []int{0, 1}          // never lose their disks
+	trusted    = []int{0, 1, 2, 3, 4} // with -trusted; one of them publishes
+	signers    = []int{5, 6}          // call one outside signer, each behind a guard of its own
+	twins      = []int{7, 8}          // have one node.key
 	sentries   = []int{9, 10}
 	voters     = []int{3, validator, 5, 4}                         // the loudest first
 	publishers = [keyCount][]int{signers, twins, {validator}, {3}} // of each key, the busiest first
@@ -77,8 +78,13 @@ func (w *world) build() {
 		w.nodes[i].flags = append(w.nodes[i].flags, "--private-peers", w.nodes[validator].key)
 		w.nodes[validator].flags = append(w.nodes[validator].flags, "--sentries", endpoint(i))
 	}
-	text := fmt.Sprintf("name = \"record\"\nconfirmations = %d\nproducers = %s\nvoters = %s\nbootstrap = %s\n", confirmations,
-		encode(w.keys), encode(append(each(voters, func(i int) string { return w.nodes[i].key }), w.keys[0])), encode(each(bootstraps, endpoint)))
+	text := fmt.Sprintf("name = \"record\"\nconfirmations = %d\nproducers = %s\nvoters = %s\n", confirmations,
+		encode(w.keys), encode(append(each(voters, func(i int) string { return w.nodes[i].key }), w.keys[0])))
+	if w.rec.Trusted != nil {
+		text += fmt.Sprintf("trusted = %s\n", encode(each(trusted, func(i int) string { return w.nodes[i].key + "@" + endpoint(i) })))
+	} else {
+		text += fmt.Sprintf("bootstrap = %s\n", encode(each(bootstraps, endpoint)))
+	}
 	must(os.WriteFile(networkFile, []byte(text), 0o600))
 }
 

@@ -23,6 +23,7 @@ type record struct {
 	Reads  []*reader
 	Casts  []cast
 
+	Trusted   []int // the nodes that the network file lists as such
 	Abandoned []try // streams that broke off on purpose
 
 	applications

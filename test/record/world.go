@@ -93,6 +93,9 @@ func play(dir string, seed uint64) []byte {
 	if *appsFlag {
 		w.rec.Rulings = map[string]moment{}
 	}
+	if *trustedFlag {
+		w.rec.Trusted = trusted
+	}
 	w.build()
 	for _, n := range w.nodes {
 		w.inflict(down, []int{n.index}, func() {}, func() {}, n.start)

@@ -62,4 +62,4 @@ In so small a network the trusted nodes are contacts too, so these runs do not t
 
 ## What is left
 
-A node keeps a trusted node that answers pings but cannot save. If its other one is hostile, it is as without a list. [The assumptions](assumptions.md#peers-sites-and-records) have what no list ends.
+A trusted node that [cannot save](bugs/trusted-node-that-cannot-save.md) holds its place for about 15 s. [The assumptions](assumptions.md#peers-sites-and-records) have what no list ends.

@@ -104,7 +104,7 @@ func (t *Nodes) SelfListed() bool { return t.IsListed(t.self) }
 // Majority returns how many of the listed nodes are most of them.
 func (t *Nodes) Majority() int { return len(t.listed)/2 + 1 }
 
-// Kept returns the open sessions that are always kept: two with listed nodes, and those with the operator's own.
+// Kept returns the open sessions that are always kept: two with listed nodes that are ready, any with those before them that are not, and those with the operator's own.
 // They need not be in the routing table. Behind sentries there are none.
 func (t *Nodes) Kept() []*peer.Peer { return t.sessions.KeptTrusted() }
 

@@ -38,6 +38,8 @@ type Status struct {
 	// Trusted has the trusted nodes that this one may dial, in its order of preference. Callers counts the places that it has given as one.
 	Trusted []TrustedStatus
 	Callers int
+	// ListedInVain says that this node is listed as trusted, though it is behind sentries.
+	ListedInVain bool
 }
 
 // Status returns a snapshot.
@@ -57,6 +59,7 @@ func (o *Overlay) Status() Status {
 		s.Unreached = e.told()
 	}
 	s.Callers = o.callers.count
+	s.ListedInVain = o.callers.served && o.transport.behindSentries
 	for _, t := range o.trusted {
 		s.Trusted = append(s.Trusted, TrustedStatus{t.Trusted, o.stateOf(t)})
 	}

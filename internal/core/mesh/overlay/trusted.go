@@ -106,11 +106,12 @@ func (o *Overlay) needs(c *contact) bool {
 }
 
 // keepTrusted chooses the sessions to keep: those with the first listed nodes that answer, in this node's own order.
+// One that is not ready, as with a full disk, may lack blocks. It stays kept, so that it is seen to recover, but takes no place.
 // The ones that it has passed over are dialed now and then, so the load is even again when they are back.
 func (o *Overlay) keepTrusted() {
 	now, places, open := o.env.Now(), KeptListed, 0
 	for _, t := range o.trusted {
-		if !t.Own && o.answering(t) != nil {
+		if c := o.answering(t); !t.Own && c != nil && !c.Unready {
 			open++
 		}
 	}
@@ -125,7 +126,7 @@ func (o *Overlay) keepTrusted() {
 		case called || t.Own || due && (open < KeptListed || t.pause == 0 || now >= t.failed+spareRetry):
 			o.dialTrusted(t)
 		}
-		if !t.Own && (c != nil || t.dialing && t.pause == 0 && o.contactWith(t.Key) == nil) {
+		if !t.Own && (c != nil && !c.Unready || t.dialing && t.pause == 0 && o.contactWith(t.Key) == nil) {
 			places--
 		}
 	}

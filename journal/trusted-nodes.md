@@ -63,3 +63,20 @@ In so small a network the trusted nodes are contacts too, so these runs do not t
 ## What is left
 
 A trusted node that [cannot save](bugs/trusted-node-that-cannot-save.md) holds its place for about 15 s. [The assumptions](assumptions.md#peers-sites-and-records) have what no list ends.
+
+## Tried by a tester
+
+A model that had not written the feature ran it on real processes, in networks of 4 to 13 nodes, once each, on a machine with a load of 200 to 300.
+
+| tried | result |
+| --- | --- |
+| One, two, three and five listed, with and without the producer; `confirmations` of 0 to 3; all listed nodes killed, and restarts meanwhile | As documented. |
+| Lists that change, at different times on different nodes; swapped and moved addresses; a lost key; 21 kinds of entry, in the file and as `--trust` | As documented, with clear errors. |
+| Names, IPv6, two kinds of NAT | Confirmed within 0.2 s. A firewall counted no packet from a validator to anybody but its sentry. |
+| Trusted nodes that are paused, wiped, rolled back, at a checkpoint, or reject blocks | Pending with a note, and confirmed once they could. 400 pending blocks were confirmed by the time two were ready again. |
+| Full disks | [A fault](bugs/trusted-node-that-cannot-save.md). |
+| Trusted nodes or a sentry of the seventh release; a listed validator behind sentries | Blocks spread, but [the notes misled](bugs/trusted-notes-name-the-wrong-cause.md). |
+| Validators, or their sentries, restart alone; followers stop cleanly | Ready in 6 to 7 s. With three listed producers and one down, nothing is confirmed. The manual now says so. |
+| Five of nine nodes are listed, and all five are down | Running nodes go on. Starting ones stay at `no_quorum`, as with any majority gone. The manual had promised a start. |
+
+A wrong guess: publishes one after another seemed five times slower with a list, 769 against 4,330 in 15 s. Other runs had shared the cores. Alone, it was 1,895 against 1,893 in 8 s.

@@ -70,8 +70,7 @@ func (n Node) PublishNotes(s *chain.Status) (notes []Note) {
 			"If the network has no more, add the line `confirmations = %d` to the network file.", need, peers, peers)})
 	}
 	if s.TrustedNeeded > 0 {
-		notes = append(notes, Note{"few_trusted", fmt.Sprintf("A block is confirmed once %d of the trusted nodes have saved it, and fewer have said so. "+
-			"It keeps spreading. Start or reconnect them, or add the line `trusted_confirmations = false` to the network file.", s.TrustedNeeded)})
+		notes = append(notes, fewTrustedNote(s.TrustedNeeded, n.Core.Overlay.BehindSentries()))
 	}
 	for _, lost := range s.Lost {
 		notes = append(notes, Note{"lost_block", fmt.Sprintf("Publishing has stopped, because %v. %s.", &lost, Replacing(&lost))})

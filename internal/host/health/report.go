@@ -119,7 +119,7 @@ func (m *Monitor) Report() *Report {
 		producerNotes(&r.Chain), n.PublishNotes(&r.Chain), peerNotes(&r.Overlay, n.Network.Name), m.twinNotes(), n.retiredNotes(&r.Chain),
 		n.folderNotes(), roomNotes(n.Store.AwaitingRoom()), checkpointNotes(&r.Chain), n.positionNotes(r.Chain.Ready),
 	)
-	r.Notes = slices.Concat(r.Notes, judgeNotes(n.Judges), trustedNotes(r.Overlay.Trusted))
+	r.Notes = slices.Concat(r.Notes, judgeNotes(n.Judges), trustedNotes(r.Overlay.Trusted), hiddenTrustedNotes(&r.Overlay))
 	if n.RefusedEdit != nil {
 		r.Notes = append(r.Notes, Note{"network_file", fmt.Sprintf("The node keeps the last good network file: %v.", n.RefusedEdit)})
 	}

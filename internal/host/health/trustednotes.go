@@ -29,3 +29,22 @@ func trustedNotes(nodes []overlay.TrustedStatus) (notes []Note) {
 	}
 	return notes
 }
+
+// hiddenTrustedNotes tells a node behind sentries that it is listed. The others only see an address that does not answer.
+func hiddenTrustedNotes(s *overlay.Status) []Note {
+	if !s.ListedInVain {
+		return nil
+	}
+	return []Note{{"trusted_unreachable", "The network file lists this node as trusted, but it is behind sentries, so no other node can call it. " +
+		"List its sentries instead."}}
+}
+
+// fewTrustedNote names each cause of missing receipts, since a node that refuses to give one says nothing.
+func fewTrustedNote(needed int, hidden bool) Note {
+	text := fmt.Sprintf("A block is confirmed once %d of the trusted nodes have saved it, and fewer have said so. It keeps spreading. "+
+		"See that they are up and ready, run this release, and list the block's producer. ", needed)
+	if hidden {
+		text += "The sentries need this release too, and the same trusted nodes in their network file. "
+	}
+	return Note{"few_trusted", text + "To do without them, add the line `trusted_confirmations = false` to the network file."}
+}

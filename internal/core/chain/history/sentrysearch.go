@@ -113,6 +113,13 @@ func (gs *Gaps) askedOwnPeers(from *peer.Peer, l *logs.Log, m *wire.List) bool {
 	if s.held != 0 && len(gs.node.Store.Versions(l.Key, s.held)) > 0 {
 		return true
 	}
+	// A block that this node will not take is no offer, since it could never hand that on.
+	if s.shown != nil && gs.endings.Unprovable(l, s.holder, &s.shown.Header) {
+		if !slices.Contains(s.lacking, s.holder) {
+			s.lacking = append(s.lacking, s.holder)
+		}
+		s.held, s.holder, s.shown = 0, nil, nil
+	}
 	peers := gs.node.Table.Private()
 	if wide || len(further) > 0 {
 		peers = slices.Concat(peers, gs.stillToAsk(s, further))

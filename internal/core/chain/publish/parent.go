@@ -30,6 +30,17 @@ func (ks *Keys) linkAt(p *publisher, l *logs.Log, seq uint64) (ident.Hash, block
 	return hash, 0
 }
 
+// heldLink returns the block that linkAt names, or nil if it is not held.
+func (ks *Keys) heldLink(p *publisher, l *logs.Log, seq uint64) *block.Header {
+	hash, lineage := ks.linkAt(p, l, seq)
+	for _, h := range slices.Insert(ks.node.Store.Versions(l.Key, seq), 0, ks.node.Store.Preferred(l.Key, seq)) {
+		if h != nil && h.Hash == hash && h.Lineage() == lineage {
+			return h
+		}
+	}
+	return nil
+}
+
 // knownAt returns the headers that a key is known to have signed for a number, held or not. One may come twice.
 func (ks *Keys) knownAt(p *publisher, l *logs.Log, seq uint64) []*block.Header {
 	known := slices.Concat(ks.node.Store.Versions(l.Key, seq), []*block.Header{p.last, ks.logs.Latest(l)}, p.damaged, p.shown)

@@ -47,7 +47,7 @@ We did not trace why most nodes stored one body in two of those runs. The machin
 ## Costs
 
 - A rejected body has as few copies as the network has confirmations, and later blocks add none. With `confirmations = 0` all nodes still fetch it, in the background.
-- A consumer's node fetches the bodies that it still keeps when they leave the window. If it is down from then until the replicas prune them, it has only the headers.
+- A consumer's node fetches the bodies that it leaves unacknowledged for 5 to 10 s. Waiting until they left the window [gave a gap](bugs/archive-keeps-only-headers.md).
 - If a body is lost everywhere, a node without a judge goes on asking until the header expires. We did not measure that in a large network, nor how many nodes fetch for one that is far from every holder.
 - `follow --out` saves rejected bodies as it always has, so it waits for them.
 

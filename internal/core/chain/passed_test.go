@@ -326,8 +326,8 @@ func TestAConsumersNodeFetchesPassedBodiesBeforeTheirReplicasDropThem(t *testing
 	if err := archive.Store.Consumers.Create("archive", nil); err != nil {
 		t.Fatal(err)
 	}
-	if w.run(window / 2); archive.Store.HasBody(bad[0]) {
-		t.Error("it has fetched a body that the replicas still keep")
+	if w.run(window / 2); !archive.hasBodies(bad) || late.Store.HasBody(bad[0]) {
+		t.Error("the bodies have not come to the consumer's node alone")
 	}
 	w.run(retention)
 	late.restart(memfs.New())

@@ -98,6 +98,13 @@ func (s *Store) FirstWithoutBody(producer ident.Key, first uint64) uint64 {
 	return 0
 }
 
+// Released returns the number up to which the consumers keep none of a producer's blocks. A late sibling puts it below their places.
+func (s *Store) Released(producer ident.Key) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.retention.released(s.index.of(producer), nil)
+}
+
 // ProducersWithPassed returns those of which a passed block is held.
 func (s *Store) ProducersWithPassed() (producers []ident.Key) {
 	s.mu.RLock()

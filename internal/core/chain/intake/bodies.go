@@ -302,6 +302,7 @@ func (ws *Wants) FetchedOfPassed(l *logs.Log) uint64 {
 
 // KeepUnreplicated fetches the bodies of the passed blocks that no replica can be counted on for. A network without confirmations
 // has none. And a consumer may keep a block for longer than they do, for its application or as an archive for other nodes.
+// Its node may be down when they prune, so it fetches what the consumer has not acknowledged from one look to the next.
 func (ws *Wants) KeepUnreplicated() {
 	now, st, all := ws.node.Now(), ws.node.Store, ws.node.Network.Confirmations == 0
 	if now-ws.bodies.kept < keepEvery {
@@ -316,12 +317,14 @@ func (ws *Wants) KeepUnreplicated() {
 		s := &ws.backlogs.Of(l).search
 		after := s.outlived
 		if !all {
-			after = max(after, min(st.Consumed(key), logs.MaxSeq))
+			after = max(after, min(st.Released(key), logs.MaxSeq))
 		}
+		seen := s.seen
+		s.seen = st.LastPassedBelow(key, logs.MaxSeq)
 		for _, h := range st.PassedBetween(key, after+1, logs.MaxSeq, MaxNeeds/2) {
 			if age, _ := st.Age(h, now); age > st.Window()+st.Grace() && ws.SoughtInVain(l, h.Seq, local.StaleAfter) {
 				s.outlived = h.Seq
-			} else if all || ws.logs.PastWindow(h) {
+			} else if all || h.Seq <= seen {
 				ws.need(l, h, ownNeed, maxHops, nil)
 			}
 		}

@@ -32,6 +32,7 @@ type bodySearch struct {
 	promised  env.Time
 	awaited   int64  // the bytes of the refills
 	fetched   uint64 // of those that were saved
+	seen      uint64 // the highest passed number at KeepUnreplicated's last look
 	outlived  uint64 // consumers keep the passed blocks up to here, whose bodies nobody has any more
 }
 

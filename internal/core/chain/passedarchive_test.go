@@ -1,0 +1,72 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+func TestAnArchiveThatIsDownWhileTheReplicasPruneServesPassedBlocks(t *testing.T) {
+	t.Parallel()
+	w, bad, idle := passedWorld(t, 10, 5)
+	archive, late := idle[0], idle[1]
+	if err := archive.Store.Consumers.Create("archive", nil); err != nil {
+		t.Fatal(err)
+	}
+	w.run(15 * time.Second)
+	archive.kill()
+	w.run(retention + time.Minute)
+	archive.restart(nil)
+	w.ready(archive)
+	late.restart(memfs.New())
+	w.ready(late)
+	late.wantStream(2*time.Minute, 6)
+	late.wantRejected(false, bad...)
+}
+
+func TestAConsumerThatKeepsUpHasNoPassedBodyFetched(t *testing.T) {
+	t.Parallel()
+	w, producer := rejectingWorld(t, 12)
+	var followers []*stream.Follower
+	for _, n := range w.nodes {
+		if err := n.Store.Consumers.Create("app", nil); err != nil {
+			t.Fatal(err)
+		}
+		followers = append(followers, stream.Follow(n.Store, nil))
+	}
+	bad := producer.publishBadRun(4, 20_000)
+	producer.publish(100)
+	for range 30 {
+		w.run(2 * time.Second)
+		for i, n := range w.nodes {
+			events(followers[i])
+			if err := n.Store.Consumers.Ack("app", followers[i].Cursor()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if w.spread(bad...); len(w.keepersOf(bad)) > w.network.Confirmations+1 {
+		t.Errorf("%d nodes have saved rejected bodies", len(w.keepersOf(bad)))
+	}
+}
+
+func TestAConsumersNodeFetchesAPassedSiblingBelowItsPlace(t *testing.T) {
+	t.Parallel()
+	w, producer := rejectingWorld(t, 6)
+	holder, archive := w.nodes[1], w.nodes[2]
+	holder.Validate = nil
+	first := producer.publish(100)
+	w.spread(first, producer.publish(100), producer.publish(100))
+	if err := archive.Store.Consumers.Create("archive", stream.End(archive.Store)); err != nil {
+		t.Fatal(err)
+	}
+	body := w.body(100)
+	sibling := w.sign(0, 2, first.Hash, body)
+	sibling.Label = "bad"
+	sibling.Sig = crypto.Sign(producer.private, sibling.Signed(w.network.Name))
+	holder.push(sibling, body)
+	w.until(time.Minute, "the archive has the body", func() bool { return archive.Store.HasBody(sibling) })
+	archive.wantRejected(true, sibling)
+}

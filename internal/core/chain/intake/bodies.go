@@ -47,6 +47,7 @@ type need struct {
 	since     env.Time     // when it arose, or was last on its way
 	listed    env.Time     // when a holder last listed it that has not failed to deliver it
 	askers    []*peer.Peer // those who are told when it is saved
+	confirmer *peer.Peer   // the last whose Confirm has needed it, or nil
 	failed    []*peer.Peer // holders that have not delivered it
 	refill    *Want        // the fetch, if this node has passed the block
 }
@@ -93,12 +94,20 @@ func (ws *Wants) NeedBody(l *logs.Log, h *block.Header) bool {
 	return n == nil || !ws.inVain(n, local.GoneAfter)
 }
 
-// NeedForReceipt has the bodies of passed blocks fetched for a peer's Confirm. That peer is the first to be asked for them.
+// NeedForReceipt has the bodies of passed blocks fetched for a peer's Confirm. That peer is the first to be asked for them,
+// and for GoneAfter the only one that is to fetch them in turn: it is their producer, or on the way there.
 func (ws *Wants) NeedForReceipt(l *logs.Log, passed iter.Seq[*block.Header], asker *peer.Peer) {
 	s := &ws.backlogs.Of(l).search
 	before, left := len(s.needs), MaxNeeds/2
 	for h := range passed {
-		if left--; ws.need(l, h, peersNeed, maxHops, nil) == nil || left == 0 {
+		n := ws.need(l, h, peersNeed, 0, nil)
+		if n == nil {
+			break
+		}
+		if ws.node.Now()-n.since >= local.GoneAfter { // a relay may have no room for it
+			ws.need(l, h, peersNeed, maxHops, nil)
+		}
+		if n.confirmer, left = asker, left-1; left == 0 {
 			break
 		}
 	}

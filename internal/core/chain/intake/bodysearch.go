@@ -107,10 +107,13 @@ func (ws *Wants) searchRound(l *logs.Log, s *bodySearch, lacking []*need) {
 	for _, n := range passedOn {
 		hops = max(hops, n.hops)
 	}
-	left := 0
+	left, recruiting := 0, s.rounds >= quickRounds || ws.node.Table.BehindSentries()
+	if recruiting {
+		ws.askConfirmers(l, lacking)
+	}
 	if hops > 0 && ws.promised(passedOn[0]) {
 		ws.askForBodies(l, s.fetcher, passedOn, hops)
-	} else if hops > 0 && (s.rounds >= quickRounds || ws.node.Table.BehindSentries()) {
+	} else if hops > 0 && recruiting {
 		left = recruits
 	}
 	for _, p := range ws.node.Sample(slices.Concat(ws.node.Contacts(), ws.node.Table.Private()), firstAsked<<min(s.rounds, quickRounds), nil) {
@@ -130,6 +133,17 @@ func (ws *Wants) searchRound(l *logs.Log, s *bodySearch, lacking []*need) {
 		pause = slowRound
 	}
 	s.last, s.due = now, now+pause
+}
+
+// askConfirmers passes the needs for receipts on to the peers that want those.
+func (ws *Wants) askConfirmers(l *logs.Log, needs []*need) {
+	var asked []*peer.Peer
+	for _, n := range needs {
+		if p := n.confirmer; p != nil && !p.Gone && !slices.Contains(asked, p) {
+			asked = append(asked, p)
+			ws.askForBodies(l, p, slices.DeleteFunc(slices.Clone(needs), func(other *need) bool { return other.confirmer != p }), maxHops)
+		}
+	}
 }
 
 // askForBodies sends a List for some needs. If they have too many spans, those take turns.

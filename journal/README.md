@@ -266,6 +266,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `votes-every-voter-spreads` | `712be7d` | [votes-gather](votes-gather.md) |
 | `votes-quiet-keys-are-urgent` | `5a632fa` | [votes-urgent](votes-urgent.md) |
 | `votes-copied-twice` | `1b106bd` | [vote-path](vote-path.md) |
+| `siblings-share-a-sync` | `1e155704` | [each-sibling-takes-a-sync](bugs/each-sibling-takes-a-sync.md) |
 | `cast-in-one-turn` | `0c8450f` | [vote-path](vote-path.md) |
 | `stripes-of-32` | `ba68ea9` | [fewer-packets](fewer-packets.md) |
 | `votes-refuse-while-unseen` | `41cff9e` | [votes-loud-voter](votes-loud-voter.md) |

@@ -19,7 +19,7 @@ Real processes on one busy machine: 16 nodes, each uplink shaped to 20 Mbit/s wi
 | Others that store one of the eight bodies | | 12, 0, 10 |
 
 The confirmation is no faster: the replicas still need the 64 MiB, through the producer's uplink.
-We did not trace why most nodes stored one body in two of those runs. The machine's load was over 130. Four later runs, two with half as many blocks, left bodies on three nodes only.
+Most nodes stored one body in two of those runs, [probably because the producer answered late](bugs/slow-producer-spreads-rejected-bodies.md). The machine's load was over 130. Four later runs, two with half as many blocks, left bodies on three nodes only.
 
 ## Decisions
 

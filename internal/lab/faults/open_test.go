@@ -28,6 +28,8 @@ var openSchedules = map[string]check.Kind{
 	"3094f":      check.Slow,
 	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.
 	"61000320f": check.Slow,
+	// Nodes with slow disks fetch a branch of dozens of siblings, and the store syncs once for each.
+	"9112t": check.Slow,
 	// A producer behind NAT is cut off with one reachable node. The other receipts would all come through that relay, and so do not count.
 	"59100688":  check.Slow,
 	"59101367":  check.Slow,

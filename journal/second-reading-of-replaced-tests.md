@@ -40,6 +40,10 @@ A schedule's five minutes are now time on a processor. CI runs the same sweeps, 
 
 A few changes were on no list. Two tests lost an earlier release and kept their assertion, several known bugs now pass unchanged, and two tests of streams call `ResumeFrom`, since `Resume` is gone. None is weaker.
 
+`AConsumersNodeFetchesPassedBodiesBeforeTheirReplicasDropThem` once demanded that the node wait with the fetch, which was the fault. It now demands the bodies there, and none on an idle node.
+
+The second reader's own commit `207a31e6`, and the one before it, undid three commits of others by a careless squash. Each of their lines is back, which it has checked.
+
 ## Planted bugs
 
 Each ran against the tests near its subject.

@@ -80,3 +80,7 @@ A model that had not written the feature ran it on real processes, in networks o
 | Five of nine nodes are listed, and all five are down | Running nodes go on. Starting ones stay at `no_quorum`, as with any majority gone. The manual had promised a start. |
 
 A wrong guess: publishes one after another seemed five times slower with a list, 769 against 4,330 in 15 s. Other runs had shared the cores. Alone, it was 1,895 against 1,893 in 8 s.
+
+`test/record -trusted` passed seeds 1 to 4 without applications. With them, three runs at once beside six other networks on four cores, seven of seeds 5 to 13 failed.
+Six had `late_wrong`: votes were read over 9 s after signing, without the mark. One of those also had a block after 10.5 s, in a run whose status calls took up to 8 s. The seventh had a failed request from a node that shares its key.
+The recorder was probably short of processor time, which was not proved. With the cores to themselves seeds 5 to 10 passed, and 11 to 13 were not run so. No run broke a rule on readiness, gaps, copies or crashes.

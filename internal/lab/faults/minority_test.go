@@ -49,6 +49,20 @@ func TestNoNodeBecomesReadyOnOneSideOfAnEvenSplit(t *testing.T) {
 	readyOnlyAfter(t, p, side[0], heal)
 }
 
+// In a network of this size a node judges by a sample, which cannot tell 50 from 51.
+func TestNoNodeBecomesReadyAmongJustUnderHalfOfALargeNetwork(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the partition ended at")
+	const cut, heal = 2 * time.Second, 45 * time.Second
+	p := quietPlan(101, heal+15*time.Second)
+	side := bystanders(p)[:50]
+	p.Faults = []plan.Fault{
+		{Kind: scenario.Partition, At: cut, For: heal - cut, Nodes: side},
+		{Kind: scenario.Kill, At: 25 * time.Second, For: time.Second / 10, Nodes: side[:1]},
+	}
+	readyOnlyAfter(t, p, side[0], heal)
+}
+
 // The side has five of the eleven reachable nodes, and half of those behind NAT.
 func TestNodesBehindNATDoNotLiftAMinority(t *testing.T) {
 	t.Parallel()

@@ -62,7 +62,7 @@ In so small a network the trusted nodes are contacts too, so these runs do not t
 
 ## What is left
 
-A trusted node that [cannot save](bugs/trusted-node-that-cannot-save.md) holds its place for about 15 s. [The assumptions](assumptions.md#peers-sites-and-records) have what no list ends.
+[The assumptions](assumptions.md#peers-sites-and-records) have what no list ends.
 
 ## Tried by a tester
 

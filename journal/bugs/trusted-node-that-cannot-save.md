@@ -14,14 +14,15 @@ A place went to whoever answered pings. A node that cannot save answers them, an
 ## Fix
 
 The chain notes on the peer whether its last Heads said ready. A listed node that is not ready stays kept, so that its recovery is seen, and takes none of the two places.
-That also covers one that is catching up on an empty disk, is cut off, or has a judge that is down. The victim now waits 11 s once, and then about 1 s for each block.
+That also covers one that is catching up on an empty disk, is cut off, or has a judge that is down. With that alone the victim waited 11 s once, since a full node stays ready until it has been behind for 10 s.
+So Heads also says at once that the disk has refused its last blocks. The victim then waits 2 s at most.
 
 Dropping the session was not tried: nothing would then show when the node is ready again.
 
 ## Test
 
-`TestAnEclipsedNodeGetsPastATrustedNodeThatCannotSave`. Its first version compared only the counts at the end, and passed without the fix. Its second asked for 10 s, which the fix does not give:
-a full node stays ready until it has been behind for 10 s.
+`TestAnEclipsedNodeGetsPastATrustedNodeThatCannotSave`. Its first version compared only the counts at the end, and passed without the fix. Its second asked for the promised 10 s, which the first fix did not give, and was loosened to 15 s.
+A second reader (a model) put the 10 s back, and added the flag.
 
 ## Cost
 

@@ -16,7 +16,7 @@ import (
 // Of the victim's two trusted nodes one says that there is nothing new, as its contacts do, and the other's disk is full.
 func TestAnEclipsedNodeGetsPastATrustedNodeThatCannotSave(t *testing.T) {
 	t.Parallel()
-	const seconds, longest = 40, 15 // a node is unready once it has been behind for 10 s, and is polled every 3 s
+	const seconds, longest = 40, 10
 	s := reference(20, seconds*time.Second)
 	s.Trusted, s.Blocks.Size, s.Blocks.Producers, s.Votes.Rate = 5, scenario.Sizes{Min: 100_000, Max: 100_000}, 1, 0
 	p := must(plan.New(s))

@@ -66,6 +66,9 @@ func (tr *Tracker) provenBehind() bool { return tr.disabling(tr.heads.CurrentLag
 // it acts on that, since those who ask take their own PollTime.
 func (tr *Tracker) Trails() bool { return tr.trails }
 
+// NotSaving reports whether the disk has refused the last blocks, however briefly.
+func (tr *Tracker) NotSaving() bool { return tr.saver.Failing() }
+
 // narrowlyClear reports whether a node was behind within LateAfter, and over a third of its peers still say so.
 // A narrow majority comes and goes with the peers that are asked. The time limit keeps a minority from holding the node.
 func (tr *Tracker) narrowlyClear() bool {

@@ -40,7 +40,7 @@ type Peer struct {
 	Deaf bool
 	// Stopped is set from when the peer says that it is shutting down until its next handshake.
 	Stopped bool
-	// Unready is set while the peer's latest Heads, if it came after this node's start, says that it is not ready.
+	// Unready is set while the peer's latest Heads, if it came after this node's start, says that it is not ready or not saving.
 	Unready bool
 
 	// Heard is when its last authentic datagram arrived.

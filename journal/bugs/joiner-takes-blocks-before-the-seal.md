@@ -11,9 +11,10 @@ In one of two runs its stream had three forged blocks and a forged sibling. It w
 
 A start takes no block of a key that has *left its lists* until it has heard the trusted nodes: `Endings.Undecided`. A key that it lists as a producer is fetched at once, so the faster answer wins.
 
-## Not tried
+## Attempt
 
-To let `Undecided` cover every key, and pushes too. Each start would then fetch a round trip later, or 5 s later with most trusted nodes down.
+[`await-the-seal`](../alternatives/await-the-seal.patch) lets `Undecided` cover every key. The test then passes, but with all trusted nodes down a start takes 10.4 s (simulated),
+which fails `TestWithAllTrustedNodesDownANodeStartsAndGetsBlocks`. The chain's other tests pass. It does not cover pushes, and the fault suite was not run on it.
 
 ## Test
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -69,4 +71,25 @@ func TestAConsumersNodeFetchesAPassedSiblingBelowItsPlace(t *testing.T) {
 	holder.push(sibling, body)
 	w.until(time.Minute, "the archive has the body", func() bool { return archive.Store.HasBody(sibling) })
 	archive.wantRejected(true, sibling)
+}
+
+func TestPassedHeadersMakeNoGapOfABlockThatNeverLeftItsProducer(t *testing.T) {
+	t.Parallel()
+	w, producer := rejectingWorld(t, 6)
+	w.history(1, 44, 100)
+	away := w.nodes[5]
+	left := stream.End(away.Store)
+	away.kill()
+	w.run(time.Minute)
+	producer.alter = mute
+	sibling := producer.submit(chain.Request{Seq: 42, Label: "bad", Body: w.body(100), Replace: true}).Header
+	w.spread(sibling)
+	if producer.kill(); len(w.keepersOf([]*block.Header{sibling})) > 0 {
+		t.Fatal("the body has left its producer")
+	}
+	w.run(untilPruned)
+	w.seed = w.nodes[1]
+	if away.restart(nil); away.endsInGapOf(sibling, left) {
+		t.Error("a block that no replica saved is a gap")
+	}
 }

@@ -32,6 +32,8 @@ type ExpiredEnd struct {
 	Learned bool `json:"learned,omitempty"`
 	// Rejected says so instead if its application had refused the block.
 	Rejected bool `json:"rejected,omitempty"`
+	// Passed says that it had saved only the header. The block may then never have left its producer.
+	Passed bool `json:"passed,omitempty"`
 	// Attested says of a Learned record that most peers know its block to have been saved.
 	Attested bool `json:"attested,omitempty"`
 	// Beside is a block of the number Top, as that was here, that does not descend from the end. It is zero if the node could not tell.
@@ -157,8 +159,9 @@ func (s *Store) LearnExpiredEnd(e ExpiredEnd, rejected bool) {
 	s.update(func() {
 		h := s.index.edit(e.Header.Producer)
 		_, pruned := h.prunedAt[e.Header.Ref()]
-		unsaved := !pruned && h.withHash(e.Header.Seq, e.Header.Hash) == nil
-		e.Learned, e.Rejected = unsaved && !rejected, unsaved && rejected
+		held := h.withHash(e.Header.Seq, e.Header.Hash)
+		unsaved := !pruned && held == nil
+		e.Learned, e.Rejected, e.Passed = unsaved && !rejected, unsaved && rejected, held != nil && held.Passed
 		h.ends.add(e)
 		s.index.touch(h)
 		s.index.noteUnattested(e)
@@ -244,7 +247,9 @@ func (r *retention) recordEnds(h *history, passed []*entry) {
 		if rival < 0 {
 			h.reused.add(ExpiredEnd{Header: e.Header, Rival: e.Header, Top: top, Until: h.latest.Seq})
 		} else {
-			h.ends.add(ExpiredEnd{Header: e.Header, Rival: near[rival], Top: top, Until: h.latest.Seq, Beside: h.beside(e.Header, top), Apart: h.apart(e.Header)})
+			h.ends.add(ExpiredEnd{
+				Header: e.Header, Rival: near[rival], Top: top, Until: h.latest.Seq, Passed: e.Passed, Beside: h.beside(e.Header, top), Apart: h.apart(e.Header),
+			})
 		}
 	}
 }

@@ -113,7 +113,7 @@ func (fs *ExpiredForks) answerPoll(from *peer.Peer, m *wire.SavedEnds) {
 	answer := &wire.SavedEnds{Producer: m.Producer, Salt: m.Salt, Back: true}
 	ends, _ := fs.node.Store.ExpiredEnds(l.Key)
 	for _, e := range ends {
-		if e.WasSaved() {
+		if e.WasSaved() && !e.Passed {
 			answer.Ends = append(answer.Ends, wire.SavedEnd{Print: saltedPrint(e, m.Salt), Beside: e.Beside.Seq, Lineage: e.Beside.Lineage})
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 )
 
 // The sides fetch each other's votes while they compare their counts, so those are of every stage between.
@@ -68,5 +69,31 @@ func TestAVoteThatIsCountedThenDroppedThenFetchedIsLostNowhere(t *testing.T) {
 		if other.missed > 0 {
 			t.Errorf("node %d has every vote, and its readers were told of %d", i, other.missed)
 		}
+	}
+}
+
+func TestVotesThatAValidatorCastWhileItsSentriesWereDownAreReported(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "readers were told of none")
+	w := newWorld(t, 5, 0)
+	validator, sentry, n := w.nodes[0], w.nodes[1], w.nodes[2]
+	validator.hideBehind(w.nodes[1:2])
+	w.vote(w.nodes[3:], 50, retention+Window)
+	w.part(w.nodes[1:2])
+	validator.reaches = func(*node) bool { return false }
+	var cast []string
+	for range 10 { // the others' votes hide these in the totals
+		if data := w.ballot(128); validator.cast(data) == nil {
+			cast = append(cast, data)
+		}
+		w.vote(w.nodes[3:], 100, 100*time.Millisecond)
+	}
+	w.vote(w.nodes[3:], 50, retention+2*Window)
+	sentry.start()
+	w.part(nil)
+	validator.hideBehind(w.nodes[1:2])
+	w.run(2 * tellingTime)
+	if w.expect([]*node{n}, cast, 0); len(cast) > 0 && len(n.reports) == 0 {
+		t.Errorf("%d votes were lost, and readers were told of none", len(cast))
 	}
 }

@@ -17,7 +17,8 @@ Another node took 4.1 s for 14. The open schedule 25000170s has this cause too.
 A run can change that judgement in two ways only: by a version of the same number, or by a successor that lets a block past the bound.
 So a sibling that the index accepts already can join. With [that patch](../alternatives/siblings-share-a-sync.patch), 9112, 9112t and 25000170s keep every promise.
 
-It moves the timing of every schedule in which a node saves several siblings at once, and there was no time left for the full sweep. Nothing is lost meanwhile.
+It moves the timing of every schedule in which a node saves several siblings at once. With it, CI's 1,800 small schedules passed, and so did its 356 of the other kinds. `-long` was not run to its end.
+One of CI's 500 delivery schedules then showed [a false gap](false-gap-of-a-sibling-that-was-read.md), which has to be fixed first. Nothing is lost meanwhile.
 
 ## Test
 

@@ -29,14 +29,19 @@ type watchedClient struct {
 }
 
 func (c *watchedClient) CheckTxAsync(ctx context.Context, r *abci.RequestCheckTx) (*abcicli.ReqRes, error) {
-	if r.Type == abci.CheckTxType_New {
-		c.node.stamps.entering(r.Tx)
+	if r.Type == abci.CheckTxType_New && !c.node.admitEntering(r.Tx) {
+		refused := abcicli.NewReqRes(abci.ToRequestCheckTx(r))
+		refused.Response = abci.ToResponseCheckTx(&abci.ResponseCheckTx{Code: 1, Log: "already committed"})
+		refused.Done()
+		refused.InvokeCallback()
+		return refused, nil
 	}
 	return c.Client.CheckTxAsync(ctx, r)
 }
 
 func (c *watchedClient) FinalizeBlock(ctx context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	response, err := c.Client.FinalizeBlock(ctx, r)
+	c.node.keepDisplaced(r, response.GetTxResults())
 	if c.finalized = r.Height; err == nil && c.node.results != nil {
 		if err := c.node.results.save(r.Height, response.GetTxResults()); err != nil { // the next start's cache lacks that block
 			c.node.log.Error("Cannot save a block's results", "height", r.Height, "err", err)

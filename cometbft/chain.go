@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
@@ -23,6 +24,7 @@ type chain struct {
 	height  int64                  // the one being decided, or 0 before the state is loaded
 	sets    [3]*types.ValidatorSet // of the height before, this one and the next
 	members map[larkcast.Key]voted // their keys
+	past    timeline               // of proposed
 }
 
 // voted is the highest heights at which a validator has voted at all, for a block, and with a vote that was not late.
@@ -64,6 +66,7 @@ func (c *chain) enter(s state.State) []larkcast.Key {
 			}
 		}
 	}
+	c.past.reach(c.height - 1)
 	if maps.Equal(before, c.members) {
 		return nil
 	}
@@ -102,6 +105,9 @@ func (c *chain) sawBlockVote(voter larkcast.Key, height int64) {
 		highest.forBlock = max(highest.forBlock, height)
 		c.members[voter] = highest
 	}
+	if height > c.past.top() {
+		c.past.reach(c.reached(c.height-1, func(v voted) int64 { return v.forBlock }))
+	}
 }
 
 // unheard returns the other members of which the broadcast has brought no vote in the last two heights, or only late ones.
@@ -129,6 +135,13 @@ func (c *chain) proposed() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.reached(c.height-1, func(v voted) int64 { return v.forBlock })
+}
+
+// proposedAt returns what proposed was at a reading of the clock, or 0 if the node does not remember.
+func (c *chain) proposedAt(clock time.Duration) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.past.at(clock)
 }
 
 // reached returns the greater of least and the height of over a third of the power. It is called with mu held.

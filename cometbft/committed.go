@@ -58,13 +58,13 @@ type sighting struct {
 }
 
 // above looks for a transaction in the blocks above a height. It may find it in an earlier one too.
-func (c *committed) above(store blockStore, tx types.Tx, height int64) sighting {
-	return c.find(store, idOf(tx), func() bool { return c.floor() > height && !fillsIndex(len(c.blocks), c.txs, c.bytes) })
+func (c *committed) above(store blockStore, id txID, height int64) sighting {
+	return c.find(store, id, func() bool { return c.floor() > height && !fillsIndex(len(c.blocks), c.txs, c.bytes) })
 }
 
 // lately looks for a transaction in the blocks of topicMemory. It may find it in an earlier one too.
-func (c *committed) lately(store blockStore, tx types.Tx) sighting {
-	return c.find(store, idOf(tx), func() bool { return len(c.blocks) == 0 || time.Since(c.first().parentCommitted) < topicMemory })
+func (c *committed) lately(store blockStore, id txID) sighting {
+	return c.find(store, id, func() bool { return len(c.blocks) == 0 || time.Since(c.first().parentCommitted) < topicMemory })
 }
 
 // find reads earlier blocks while they are wanted, and then those that were stored meanwhile: a first call can take seconds.

@@ -38,11 +38,11 @@ func TestPostsAreCheckedAgainstTheTopicsMemoryAndEachBlockIsReadOnce(t *testing.
 			var blocks countedBlocks
 			for i := 1; i <= 6*kept; i++ {
 				if blocks.add(numbered(i)); i%readEvery == 0 {
-					c.lately(&blocks, nil)
+					c.lately(&blocks, txID{})
 				}
 			}
 			for age := range 6 * kept {
-				last := c.lately(&blocks, numbered(6*kept-age))
+				last := c.lately(&blocks, idOf(numbered(6*kept-age)))
 				if found := last.height > 0 && time.Since(last.committed) < topicMemory; found != (age < kept) {
 					t.Errorf("after %d s it is %v that a transaction is found", age, found)
 				}
@@ -61,11 +61,11 @@ func TestASearchGoesBackAsFarAsTheStampAndFindsTheLastBlock(t *testing.T) {
 		for i := 1; i <= 3600; i++ {
 			blocks.add(numbered(i), numbered(-(i % 1000)))
 		}
-		if last := c.above(&blocks, numbered(10), 3590); last.height != 0 || blocks.loads != 10 {
+		if last := c.above(&blocks, idOf(numbered(10)), 3590); last.height != 0 || blocks.loads != 10 {
 			t.Errorf("it has found %+v in %d blocks", last, blocks.loads)
 		}
 		for tx, height := range map[int]int64{10: 10, -10: 3010} {
-			if last := c.above(&blocks, numbered(tx), 9); last.height != height || last.top != 3600 || blocks.loads != 3591 {
+			if last := c.above(&blocks, idOf(numbered(tx)), 9); last.height != height || last.top != 3600 || blocks.loads != 3591 {
 				t.Errorf("it has found %d at %+v in %d blocks", tx, last, blocks.loads)
 			}
 		}
@@ -84,11 +84,11 @@ func TestTheIndexIsBoundedButKeepsTheTopicsMemory(t *testing.T) {
 			var blocks countedBlocks
 			for range test.blocks {
 				blocks.add(slices.Repeat(types.Txs{make([]byte, test.size)}, test.txs)...)
-				running.above(&blocks, nil, 0)
+				running.above(&blocks, txID{}, 0)
 			}
-			late.above(&blocks, nil, 0)
+			late.above(&blocks, txID{}, 0)
 			loads := blocks.loads
-			late.above(&blocks, nil, 0)
+			late.above(&blocks, txID{}, 0)
 			if len(running.blocks) != test.kept || len(late.blocks) > test.kept || blocks.loads != loads {
 				t.Errorf("%+v: %d and %d blocks are kept, and %d were read again", test, len(running.blocks), len(late.blocks), blocks.loads-loads)
 			}
@@ -116,11 +116,11 @@ func TestTransactionsThatAreCommittedDuringAReadAreFound(t *testing.T) {
 	}
 	var c committed
 	blocks := growingBlocks{countedBlocks{all: slices.Clone(chain[:3])}, chain[3:]}
-	if last := c.lately(&blocks, chain[9].Txs[0]); last.height != 10 {
+	if last := c.lately(&blocks, idOf(chain[9].Txs[0])); last.height != 10 {
 		t.Errorf("the first search gave %+v", last)
 	}
 	for i, block := range blocks.all {
-		if c.lately(&blocks, block.Txs[0]).height == 0 {
+		if c.lately(&blocks, idOf(block.Txs[0])).height == 0 {
 			t.Errorf("the transaction of block %d is not found", i+1)
 		}
 	}

@@ -27,7 +27,8 @@ import (
 // embedded is a chain of which one node runs in this process.
 type embedded struct {
 	*chain
-	config cometbft.Config
+	config  cometbft.Config
+	decided time.Time // the time in decideFirst's votes, if it is not the present
 }
 
 func embed(t *testing.T, validators, nodes int) *embedded {
@@ -37,7 +38,7 @@ func embed(t *testing.T, validators, nodes int) *embedded {
 func (c *chain) embed(node int) *embedded {
 	n := c.nodes[node]
 	n.Comet.RPC.ListenAddress = ""
-	return &embedded{c, cometbft.Config{
+	return &embedded{chain: c, config: cometbft.Config{
 		Comet: n.Comet, App: proxy.NewLocalClientCreator(abci.NewBaseApplication()),
 		Larkcast: larkcast.Config{DataDir: n.DataDir(), NetworkFile: n.NetworkFile, Listen: n.Listen, NoPortMapping: true},
 	}}

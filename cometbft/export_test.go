@@ -2,6 +2,7 @@ package cometbft
 
 import (
 	"testing"
+	"time"
 
 	consensuspb "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cometbft/cometbft/types"
@@ -54,6 +55,20 @@ func (n *Node) AgeStamps() {
 
 // Stamp returns what precedes a transaction with that stamp.
 func Stamp(height int64) string { return string(encodeStamp(height)) }
+
+// Clock returns what follows a stamp with that reading of a clock.
+func Clock(reading time.Duration) string { return string(encodeClock(reading)) }
+
+// ClockOf returns the reading that follows a message's stamp.
+func ClockOf(t *testing.T, message string) time.Duration {
+	t.Helper()
+	_, rest, _ := decodeStamp([]byte(message))
+	reading, _, ok := decodeClock(rest)
+	if !ok {
+		t.Fatalf("%q has no time", message)
+	}
+	return reading
+}
 
 // TakePassed gives the node a vote as a peer does that it has asked for it.
 func (n *Node) TakePassed(v *types.Vote) error {

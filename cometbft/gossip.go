@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	mempoolpb "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	"github.com/cometbft/cometbft/types"
 )
 
@@ -27,7 +30,11 @@ func (n *Node) chainHeight() int64 {
 func (n *Node) offerTx(p *streamPeer, tx types.Tx) (prefix []byte, due bool) {
 	s := n.stamps.of(tx, n.chainHeight)
 	if p.stamping.Load() {
-		if prefix = encodeStamp(s.height); s.post {
+		prefix = encodeStamp(s.height)
+		if clock := *p.clock.Load(); len(clock) > 0 && !s.left.IsZero() {
+			prefix = append(prefix, encodeClock(clock.at(s.left))...)
+		}
+		if s.post {
 			prefix = append(prefix, postField...)
 		}
 		return prefix, true
@@ -43,32 +50,52 @@ func (n *Node) offerTx(p *streamPeer, tx types.Tx) (prefix []byte, due bool) {
 	return nil, true
 }
 
-// admitOffered reports whether a transaction in a peer's message is no repeat, and then stamps it.
-func (n *Node) admitOffered(tx types.Tx, message []byte) bool {
+// takeOffered gives the mempool a transaction in a peer's message, unless it is a repeat.
+func (ps *peers) takeOffered(p *streamPeer, tx types.Tx, message []byte) {
+	id := idOf(tx)
+	s, fresh := ps.admitOffered(id, message)
+	if !fresh {
+		return
+	}
+	ps.checking[id[0]].Lock()
+	defer ps.checking[id[0]].Unlock()
+	ps.stamps.offer(tx, s, func() {
+		ps.comet.MempoolReactor().Receive(p2p.Envelope{Src: p, ChannelID: mempool.MempoolChannel, Message: &mempoolpb.Txs{Txs: [][]byte{tx}}})
+	})
+}
+
+// admitOffered returns the stamp of a transaction in a peer's message, and whether it is no repeat.
+func (n *Node) admitOffered(id txID, message []byte) (_ stamp, fresh bool) {
 	height, rest, stamped := decodeStamp(message)
+	clock, rest, timed := decodeClock(rest)
 	post := bytes.HasPrefix(rest, []byte(postField))
 	if !stamped && post {
-		return n.admitPost(tx)
+		return n.admitPost(id)
 	}
 	if !stamped {
 		height = n.chainHeight()
 	}
-	last := n.committed.above(n.comet.BlockStore(), tx, min(height, n.applied.Load()))
-	if n.awaitApplied(last.height); last.height > height {
-		return false
+	var left time.Time
+	if timed {
+		left, height = clockStart.Add(clock), max(height, n.chain.proposedAt(clock))
 	}
-	n.stamps.set(tx, stamp{height: max(height, last.top), post: post})
-	return true
+	last := n.committed.above(n.comet.BlockStore(), id, min(height, n.applied.Load()))
+	n.awaitApplied(last.height)
+	return stamp{height: max(height, last.top), left: left, post: post}, last.height <= height
 }
 
 // admitPost is admitOffered for a transaction from the topic, which may offer one for as long as topicMemory.
-func (n *Node) admitPost(tx types.Tx) bool {
-	last := n.committed.lately(n.comet.BlockStore(), tx)
-	if n.awaitApplied(last.height); last.height > 0 && time.Since(last.committed) < topicMemory {
-		return false
-	}
-	n.stamps.set(tx, stamp{height: last.top, post: true})
-	return true
+func (n *Node) admitPost(id txID) (_ stamp, fresh bool) {
+	last := n.committed.lately(n.comet.BlockStore(), id)
+	n.awaitApplied(last.height)
+	return stamp{height: last.top, post: true}, last.height == 0 || time.Since(last.committed) >= topicMemory
+}
+
+// admitEntering reports whether a transaction that the mempool is about to check is still no repeat. Its block may have been
+// committed while it waited for the mempool's lock. That lock is now held, so any later block takes it out again.
+func (n *Node) admitEntering(tx types.Tx) bool {
+	s, offered := n.stamps.entering(tx)
+	return !offered || n.applied.Load() <= s.height || n.committed.above(n.comet.BlockStore(), idOf(tx), s.height).height <= s.height
 }
 
 // awaitApplied waits for the application to commit a stored block. Until then it would refuse the nonce after

@@ -58,17 +58,21 @@ func (n *Node) judgeTransactions(ctx context.Context, batch []larkcast.Message) 
 	results := make(chan result, len(batch))
 	for i, m := range batch {
 		tx := slices.Clone(m.Data)
-		if !n.admitPost(tx) {
+		s, fresh := n.admitPost(idOf(tx))
+		if !fresh {
 			results <- result{i, larkcast.Reject}
 			continue
 		}
-		err := n.comet.Mempool().CheckTx(tx, func(r *abci.ResponseCheckTx) {
-			if r.IsOK() {
-				results <- result{i, larkcast.Accept}
-			} else {
-				results <- result{i, larkcast.Reject}
-			}
-		}, mempool.TxInfo{SenderP2PID: peerID(m.From)})
+		var err error
+		n.stamps.offer(tx, s, func() {
+			err = n.comet.Mempool().CheckTx(tx, func(r *abci.ResponseCheckTx) {
+				if r.IsOK() {
+					results <- result{i, larkcast.Accept}
+				} else {
+					results <- result{i, larkcast.Reject}
+				}
+			}, mempool.TxInfo{SenderP2PID: peerID(m.From)})
+		})
 		if _, full := errors.AsType[mempool.ErrMempoolIsFull](err); full || errors.Is(err, mempool.ErrRecheckFull) {
 			results <- result{i, larkcast.NotYet}
 		} else if err != nil { // too large, or seen before: then it is committed, invalid or on its way already

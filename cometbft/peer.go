@@ -37,8 +37,11 @@ type streamPeer struct {
 	metrics  *p2p.Metrics
 	channels *conn.MConnection
 	height   atomic.Int64
+	base     atomic.Int64              // the height of its first block
+	back     atomic.Pointer[time.Time] // when it first told its height, or ended a silence
 	told     atomic.Pointer[time.Time] // when it last told its height
-	stamping atomic.Bool               // it takes stamps, as 977975b4 does not
+	clock    atomic.Pointer[peerClock]
+	stamping atomic.Bool // it takes stamps, as 977975b4 does not
 	offer    func(*streamPeer, types.Tx) (prefix []byte, due bool)
 	unheard  atomic.Pointer[addresses] // the validators whose votes it asks for
 	removed  atomic.Bool
@@ -48,6 +51,7 @@ type streamPeer struct {
 func newStreamPeer(key larkcast.Key, outbound bool, metrics *p2p.Metrics) *streamPeer {
 	p := &streamPeer{CMap: cmap.NewCMap(), key: key, id: peerID(key), outbound: outbound, since: time.Now(), metrics: metrics}
 	p.BaseService = service.NewBaseService(nil, key.String(), p)
+	p.clock.Store(new(peerClock))
 	p.Set(types.PeerStateKey, p)
 	_ = p.Start() // only a second start fails
 	return p
@@ -70,6 +74,11 @@ func (p *streamPeer) NodeInfo() p2p.NodeInfo {
 	return p2p.DefaultNodeInfo{DefaultNodeID: p.id, Moniker: p.key.String()}
 }
 
+func (p *streamPeer) silent() bool {
+	told := p.told.Load()
+	return told == nil || time.Since(*told) > silentPeer
+}
+
 func (p *streamPeer) Send(e p2p.Envelope) bool    { return p.send(e, p.channels.Send) }
 func (p *streamPeer) TrySend(e p2p.Envelope) bool { return p.send(e, p.channels.TrySend) }
 
@@ -80,9 +89,9 @@ func (p *streamPeer) send(e p2p.Envelope, write func(byte, []byte) bool) bool {
 	var prefix []byte
 	switch m := e.Message.(type) {
 	case *blocksyncpb.StatusResponse:
-		prefix = encodeStamp(m.Height)
+		prefix = append(encodeStamp(m.Height), encodeClock(time.Since(clockStart))...)
 	case *mempoolpb.Txs:
-		if told := p.told.Load(); told == nil || time.Since(*told) > silentPeer { // the reactor tries again
+		if p.silent() { // the reactor tries again
 			return false
 		}
 		var due bool

@@ -47,9 +47,9 @@ type peers struct {
 	channels []*conn.ChannelDescriptor
 	owners   []p2p.Reactor // of each channel, and nil for that of votes
 	joining  sync.Mutex
-	// checking lets one peer's transaction into the mempool at a time. CometBFT caches, checks and appends in separate steps,
+	// checking lets one copy of a transaction into the mempool at a time, by its ID's first byte. CometBFT caches, checks and appends in separate steps,
 	// so of two peers with the same backlog one could overtake the other, and swap or lose two nonces.
-	checking sync.Mutex
+	checking [256]sync.Mutex
 }
 
 func (n *Node) connectPeers(limits *config.P2PConfig) error {
@@ -171,6 +171,7 @@ func (ps *peers) keep(stream larkcast.PeerConn, outbound bool) {
 		return
 	}
 	defer func() { _ = p.channels.Stop() }() // it may have stopped itself
+	go ps.offerDisplaced(p)
 	select {
 	case cause := <-broken:
 		ps.log.Info("Lost a peer", "peer", p.key, "err", cause)
@@ -240,18 +241,24 @@ func (ps *peers) receive(p *streamPeer, channel byte, data []byte) (err error) {
 	case *blocksyncpb.StatusRequest:
 		p.unheard.Store(new(decodeUnheard(data)))
 	case *blocksyncpb.StatusResponse:
-		_, _, stamping := decodeStamp(data)
+		_, rest, stamping := decodeStamp(data)
+		if reading, _, ok := decodeClock(rest); ok {
+			p.clock.Store(new(p.clock.Load().with(reading)))
+		}
 		p.stamping.Store(stamping)
+		if p.silent() {
+			p.back.Store(new(time.Now()))
+		}
+		p.base.Store(m.Base)
 		p.height.Store(m.Height)
 		p.told.Store(new(time.Now()))
 	case *blocksyncpb.BlockResponse, *statesyncpb.SnapshotsResponse:
 		p.supplies.Store(true)
 	case *mempoolpb.Txs:
-		if m.Txs = slices.DeleteFunc(m.Txs, func(tx []byte) bool { return !ps.admitOffered(tx, data) }); len(m.Txs) == 0 {
-			return nil
+		for _, tx := range m.Txs {
+			ps.takeOffered(p, tx, data)
 		}
-		ps.checking.Lock()
-		defer ps.checking.Unlock()
+		return nil
 	}
 	ps.owners[i].Receive(p2p.Envelope{Src: p, ChannelID: channel, Message: m})
 	return nil

@@ -1,6 +1,7 @@
 package cometbft_test
 
 import (
+	"cmp"
 	"errors"
 	"testing"
 	"time"
@@ -36,7 +37,7 @@ func oneOfFour(t *testing.T, edits ...func(*embedded)) (*embedded, *cometbft.Nod
 // signed returns a vote as one of the first validators casts it.
 func signed(t *testing.T, state *consensus.State, by *testnet.Node, vote types.Vote) *types.Vote {
 	var err error
-	vote.Timestamp, vote.ValidatorAddress = time.Now(), by.Validator.Address
+	vote.Timestamp, vote.ValidatorAddress = cmp.Or(vote.Timestamp, time.Now()), by.Validator.Address
 	vote.ValidatorIndex, _ = state.GetState().Validators.GetByAddress(by.Validator.Address)
 	vote.Signature, err = by.Validator.PrivKey.Sign(types.VoteSignBytes(testnet.ChainID, vote.ToProto()))
 	must(t, err)
@@ -52,7 +53,7 @@ func (e *embedded) decideFirst(node *cometbft.Node, state *consensus.State, step
 	must(t, err)
 	for round, step := range steps {
 		for _, n := range e.nodes[1:] {
-			vote := signed(t, state, n, types.Vote{Type: step, Height: 1, Round: int32(round), BlockID: types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}})
+			vote := signed(t, state, n, types.Vote{Type: step, Height: 1, Round: int32(round), Timestamp: e.decided, BlockID: types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}})
 			must(t, cometbft.Take(node, e.ctx, &consensus.VoteMessage{Vote: vote}, "peer"))
 		}
 	}

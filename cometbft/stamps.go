@@ -3,71 +3,74 @@ package cometbft
 import (
 	"encoding/binary"
 	"math"
+	"reflect"
 	"runtime"
 	"sync"
 	"time"
-	"weak"
 
 	"github.com/cometbft/cometbft/types"
 )
 
 // stamp says of a mempool's entry that no block up to a height has it. Equal bytes in such a block were another submission.
 type stamp struct {
-	height  int64
-	at      time.Time // when it was made
-	post    bool      // it came by the topic, or with a postField, which peers of 977975b4 need
-	entered bool      // the mempool has checked this memory
+	height int64
+	at     time.Time // when it was made
+	left   time.Time // when the submission first left a node, or earlier. It is zero if that is unknown.
+	post   bool      // it came by the topic, or with a postField, which peers of 977975b4 need
 }
 
-// stamps goes by a transaction's memory, since the mempool keeps the slice that it was given and nothing else of ours.
-// So a stamp lasts as long as anything can still send that entry.
+// stamps goes by the address of a transaction's memory, since the mempool keeps the slice that it was given and nothing else of ours.
+// So a stamp lasts as long as anything can still send that entry. An address may come again, so each new entry clears it.
 type stamps struct {
-	mu  sync.Mutex
-	all map[weak.Pointer[byte]]*stamp // nil for memory that was submitted again
+	mu      sync.Mutex
+	all     map[uintptr]*stamp
+	offered map[uintptr]stamp // on their way to the mempool. Most are copies that its cache refuses, and need no more than this.
 }
 
-func (s *stamps) set(tx types.Tx, to stamp) {
-	if len(tx) > 0 {
+func addressOf(tx types.Tx) uintptr { return reflect.ValueOf(tx).Pointer() }
+
+// offer has a transaction get a stamp if it enters the mempool during check.
+func (s *stamps) offer(tx types.Tx, with stamp, check func()) {
+	s.mu.Lock()
+	if s.offered == nil {
+		s.offered = map[uintptr]stamp{}
+	}
+	s.offered[addressOf(tx)] = with
+	s.mu.Unlock()
+	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.store(tx, to)
+		delete(s.offered, addressOf(tx))
+	}()
+	check()
+}
+
+// entering takes a transaction that the mempool is about to check, and returns the stamp with which it was offered.
+func (s *stamps) entering(tx types.Tx) (_ stamp, offered bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.all, addressOf(tx))
+	with, offered := s.offered[addressOf(tx)]
+	if offered && len(tx) > 0 {
+		s.store(tx, with)
 	}
+	return with, offered
 }
 
 // store is called with mu held.
 func (s *stamps) store(tx types.Tx, to stamp) {
-	key := weak.Make(&tx[0])
-	if _, known := s.all[key]; !known {
-		runtime.AddCleanup(&tx[0], s.forget, key)
-	}
 	if s.all == nil {
-		s.all = map[weak.Pointer[byte]]*stamp{}
+		s.all = map[uintptr]*stamp{}
 	}
-	to.at = time.Now()
-	s.all[key] = &to
-}
-
-func (s *stamps) forget(key weak.Pointer[byte]) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.all, key)
-}
-
-// entering takes a transaction that the mempool is about to check. Memory that comes a second time is a new submission.
-func (s *stamps) entering(tx types.Tx) {
-	if len(tx) == 0 {
-		return
-	}
-	key := weak.Make(&tx[0])
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch old := s.all[key]; {
-	case old == nil:
-	case old.entered:
-		s.all[key] = nil
-	default:
-		old.entered = true
-	}
+	address := addressOf(tx)
+	to.at, s.all[address] = time.Now(), &to
+	runtime.AddCleanup(&tx[0], func(old *stamp) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.all[address] == old {
+			delete(s.all, address)
+		}
+	}, &to)
 }
 
 // of returns an entry's stamp. One that has none is leaving the node for the first time, and is stamped with the chain's height.
@@ -75,20 +78,20 @@ func (s *stamps) of(tx types.Tx, chainHeight func() int64) stamp {
 	if len(tx) == 0 {
 		return stamp{}
 	}
-	key := weak.Make(&tx[0])
+	address := addressOf(tx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.all[key] == nil {
-		s.store(tx, stamp{height: chainHeight(), entered: true})
+	if s.all[address] == nil {
+		s.store(tx, stamp{height: chainHeight(), left: time.Now()})
 	}
-	return *s.all[key]
+	return *s.all[address]
 }
 
 // stampField begins a mempool's message, before the stamp's height. It also begins the StatusResponse of a node that takes stamps.
 // It is protobuf's field 14, which 977975b4 skips.
 const (
 	stampField   = 0x70
-	maxStampSize = 1 + binary.MaxVarintLen64 + len(postField)
+	maxStampSize = 2*(1+binary.MaxVarintLen64) + len(postField)
 )
 
 func encodeStamp(height int64) []byte {

@@ -9,16 +9,17 @@ import (
 
 func TestAStampLastsAsLongAsItsEntry(t *testing.T) {
 	var s stamps
+	enter := func(tx []byte, with stamp) { s.offer(tx, with, func() { s.entering(tx) }) }
 	kept := nodetest.Random(100)
-	s.set(kept, stamp{height: 7})
+	enter(kept, stamp{height: 7})
 	for range 1000 {
-		s.set(nodetest.Random(100), stamp{})
+		enter(nodetest.Random(100), stamp{})
 	}
 	nodetest.Until(t, "the others' stamps are gone", func() bool {
 		runtime.GC()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		return len(s.all) == 1
+		return len(s.all) == 1 && len(s.offered) == 0
 	})
 	if got := s.of(kept, nil); got.height != 7 {
 		t.Errorf("the stamp is %+v", got)
@@ -26,13 +27,16 @@ func TestAStampLastsAsLongAsItsEntry(t *testing.T) {
 }
 
 func FuzzStamp(f *testing.F) {
-	for _, seed := range []string{Stamp(300) + postField, Stamp(300)[:2], Stamp(-1), Stamp(-1)[:10] + "\xff\x01", ""} {
+	for _, seed := range []string{Stamp(300) + postField, Stamp(300)[:2], Stamp(1) + Clock(-1), Stamp(-1), Stamp(-1)[:10] + "\xff\x01", ""} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, message []byte) {
 		height, rest, ok := decodeStamp(message)
 		if height < 0 || ok && len(encodeStamp(height))+len(rest) > len(message) {
 			t.Errorf("%x gives %d and %x", message, height, rest)
+		}
+		if reading, last, ok := decodeClock(rest); ok && len(encodeClock(reading))+len(last) > len(rest) {
+			t.Errorf("%x gives %d and %x", rest, reading, last)
 		}
 	})
 }

@@ -1,0 +1,189 @@
+package cometbft_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/blocksync"
+	blocksyncpb "github.com/cometbft/cometbft/proto/tendermint/blocksync"
+	typespb "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/proxy"
+
+	"github.com/larkcast/larkcast/cometbft"
+	"github.com/larkcast/larkcast/cometbft/internal/testnet"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+// clock asks for the node's clock.
+func (g *gossiper) clock() time.Duration {
+	g.t.Helper()
+	nodetest.Until(g.t, "the node has greeted", func() bool { return len(g.answers) == 1 })
+	g.write(blocksync.BlocksyncChannel, "", &blocksyncpb.StatusRequest{})
+	nodetest.Until(g.t, "the node answers", func() bool { return len(g.answers) == 2 })
+	<-g.answers
+	answer := <-g.answers
+	g.answers <- answer // in the greeting's place
+	return cometbft.ClockOf(g.t, answer)
+}
+
+// expectLeft has a peer join, which must be told that "resent" left between two times. Only the way of its clock's reading may make that earlier.
+func (g *gossiper) expectLeft(node *cometbft.Node, from, to time.Time) {
+	g.t.Helper()
+	joined := time.Now()
+	g.started = joined.Add(-time.Hour)
+	g.tell(node, 200)
+	nodetest.Until(g.t, "the peer gets a transaction", func() bool { return len(g.got) > 0 })
+	got := <-g.got
+	if !strings.HasPrefix(got, cometbft.Stamp(100)) || !strings.HasSuffix(got, "resent") {
+		g.t.Fatalf("the peer got %q", got)
+	}
+	earliest := from.Add(-time.Since(joined) - time.Since(from)/1000)
+	if left := g.started.Add(cometbft.ClockOf(g.t, got)); left.Before(earliest) || left.After(to) {
+		g.t.Errorf("it left at %v, want %v to %v", left, earliest, to)
+	}
+}
+
+func TestWhatIsAcceptedAsACutBeginsTellsTheNextPeerWhenItLeft(t *testing.T) {
+	e, node, _ := oneOfFour(t)
+	lost := e.gossiper(e.startPlain(1))
+	lost.tell(node, 100)
+	from := time.Now()
+	submit(t, node, "resent")
+	lost.expect(cometbft.Stamp(100) + "resent") // which the cut swallows
+	to := time.Now()
+	lost.leave(node)
+	e.gossiper(e.startPlain(2)).expectLeft(node, from, to)
+}
+
+func TestASentryThatIsCutOffPassesOnWhenATransactionLeft(t *testing.T) {
+	e, node, _ := oneOfFour(t)
+	hidden := e.gossiper(e.startPlain(1))
+	from := time.Now()
+	hidden.send(cometbft.Stamp(100)+cometbft.Clock(hidden.clock()-time.Minute), "resent")
+	to := time.Now()
+	nodetest.Until(t, "the mempool has it", func() bool { return node.Comet().Mempool().Size() == 1 })
+	e.gossiper(e.startPlain(2)).expectLeft(node, from.Add(-time.Minute), to.Add(-time.Minute))
+}
+
+// offerAroundAFailure gives a validator two copies of a transaction that has failed, both with a stamp from before that.
+// One left before the failure and is a repeat. The other left after it.
+func offerAroundAFailure(t *testing.T, restart bool) {
+	const failing = "validator/nobody"
+	c := planChain(t, 2, testnet.Plan{Validators: 1})
+	c.start(0)
+	c.await(0, 1, nil)
+	cut := c.plain(1)
+	peer := c.gossiper(cut)
+	before := peer.clock()
+	c.submit(0, failing+"=1")
+	nodetest.Until(t, "it is committed", func() bool { return len(c.committed(0)) > 0 })
+	c.await(0, 2, nil)
+	after, left := peer.clock(), time.Now()
+	if restart {
+		must(t, c.nodes.Stop())
+		c.start(0)
+		c.await(0, 1, nil)
+		peer = c.gossiper(cut)
+		shift := peer.clock() - time.Since(left) - after
+		before, after = before+shift, after+shift
+	}
+	peer.send(cometbft.Stamp(0)+cometbft.Clock(before), failing+"=1")
+	peer.send(cometbft.Stamp(0), "between=1")
+	peer.send(cometbft.Stamp(0)+cometbft.Clock(after), failing+"=1")
+	peer.send(cometbft.Stamp(0), "last=1")
+	c.awaitValue(0, "last", "1")
+	if got := c.committed(0); !slices.Equal(got, []string{failing, "between", failing, "last"}) {
+		t.Errorf("the chain has %v", got)
+	}
+}
+
+func TestWhatLeftAfterItsFailureIsCommittedAgainThoughItsStampIsOlder(t *testing.T) {
+	offerAroundAFailure(t, false)
+}
+
+func TestAPeerThatHasRestartedSinceTakesWhatLeftAfterItsFailure(t *testing.T) {
+	knownbug.Expect(t, "the chain has [validator/nobody between last]")
+	offerAroundAFailure(t, true)
+}
+
+// failingApp fails each transaction in its block. It holds up the check of "slow" until the test lets it go on.
+type failingApp struct {
+	abci.BaseApplication
+	checking, executed, finish chan struct{}
+}
+
+func (a *failingApp) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	if string(r.Tx) == "slow" && r.Type == abci.CheckTxType_New {
+		close(a.checking)
+		<-a.finish
+	}
+	return &abci.ResponseCheckTx{}, nil
+}
+
+func (a *failingApp) FinalizeBlock(context.Context, *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	defer close(a.executed)
+	return &abci.ResponseFinalizeBlock{TxResults: []*abci.ExecTxResult{{Code: 1}}}, nil
+}
+
+func TestACopyThatWaitsForItsTurnWhileItsBlockIsCommittedIsDropped(t *testing.T) {
+	app := &failingApp{checking: make(chan struct{}), executed: make(chan struct{}), finish: make(chan struct{})}
+	e, node, state := oneOfFour(t, func(e *embedded) { e.config.App = proxy.NewConnSyncLocalClientCreator(app) })
+	first, second := e.gossiper(e.startPlain(1)), e.gossiper(e.startPlain(2))
+	first.send(cometbft.Stamp(0), "slow")
+	<-app.checking
+	second.send(cometbft.Stamp(0), "decided")
+	second.send(cometbft.Stamp(0), "last")
+	time.Sleep(time.Second) // for the copy to come before its block
+	e.decideFirst(node, state, typespb.PrecommitType)
+	<-app.executed
+	time.Sleep(time.Second) // for the commit to be next at the mempool's lock
+	close(app.finish)
+	pool := node.Comet().Mempool()
+	nodetest.Until(t, "the block is applied, and all are checked", func() bool {
+		return state.GetLastHeight() == 1 && pool.ReapMaxTxs(-1).Index([]byte("last")) >= 0
+	})
+	if txs := pool.ReapMaxTxs(-1); len(txs) != 2 {
+		t.Errorf("the mempool has %q", txs.ToSliceOfBytes())
+	}
+}
+
+// The node applies the block in which "decided" has failed while it has no peer. A block that comes in time is no sign of a cut.
+func TestAResendOutlastsTheLateBlockInWhichItFailed(t *testing.T) {
+	for _, scene := range []string{"offered before", "never offered", "in time"} {
+		t.Run(scene, func(t *testing.T) {
+			app := &failingApp{executed: make(chan struct{})}
+			e, node, state := oneOfFour(t, func(e *embedded) { e.config.App = proxy.NewLocalClientCreator(app) })
+			first := e.startPlain(1)
+			e.decided = time.Now().Add(-time.Minute)
+			submit(t, node, "decided")
+			want := []string{cometbft.Stamp(1) + "decided"}
+			switch scene {
+			case "offered before":
+				lost := e.gossiper(first)
+				lost.tell(node, 0)
+				want = []string{cometbft.Stamp(0) + "decided"}
+				lost.expect(want...)
+				lost.leave(node)
+			case "in time":
+				e.decided, want = time.Now().Add(time.Hour), nil
+			}
+			e.decideFirst(node, state, typespb.PrecommitType)
+			nodetest.Until(t, "the block has emptied the mempool", func() bool { return node.Comet().Mempool().Size() == 0 })
+			next, earlier, lagging := e.gossiper(e.startPlain(2)), e.gossiper(e.startPlain(3)), e.gossiper(first)
+			earlier.earlier = true
+			earlier.tell(node, 200)
+			lagging.tell(node, 0)
+			next.tell(node, 200)
+			next.expect(want...)
+			time.Sleep(time.Second) // for a node that offers too much
+			if len(next.got)+len(earlier.got)+len(lagging.got) > 0 {
+				t.Errorf("the peers got %d, %d and %d more", len(next.got), len(earlier.got), len(lagging.got))
+			}
+		})
+	}
+}

@@ -27,7 +27,7 @@ type chain struct {
 	past    timeline               // of proposed
 }
 
-// voted is the highest heights at which a validator has voted at all, for a block, and with a vote that was not late.
+// voted is the highest heights at which a validator has voted at all, precommitted a block, and cast a vote that was not late.
 type voted struct{ atAll, forBlock, inTime int64 }
 
 func keyOf(public crypto.PubKey) (larkcast.Key, bool) {
@@ -90,7 +90,7 @@ func (c *chain) sawVote(voter larkcast.Key, height int64, late bool) {
 	}
 }
 
-// judgeVote also notes a vote for a block. The inbox would be too late for that, since it waits while a block is executed.
+// judgeVote also notes a precommit for a block. The inbox would be too late for that, since it waits while a block is executed.
 func (c *chain) judgeVote(v larkcast.Vote) larkcast.Verdict {
 	if height, ok := heightOfBlockVote(v.Data); ok {
 		c.sawBlockVote(v.Voter, height)
@@ -130,7 +130,8 @@ func (c *chain) frontier() int64 {
 	return c.reached(c.height, func(v voted) int64 { return v.atAll })
 }
 
-// proposed returns the highest height that this node has decided, or at which over a third of the power has voted for a block.
+// proposed returns the highest height that this node has decided, or at which over a third of the power has precommitted a block.
+// Those are locked on it, so no later round makes another. After prevotes one may, with transactions that have come since.
 func (c *chain) proposed() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()

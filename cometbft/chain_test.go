@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
+	typespb "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
@@ -55,8 +56,9 @@ func TestAThirdOfThePowerShowsHowFarTheChainHasCome(t *testing.T) {
 	}
 	first, _ := keyOf(set.Validators[0].PubKey)
 	second, _ := keyOf(set.Validators[1].PubKey)
+	step := typespb.PrecommitType
 	vote := func(voter larkcast.Key, height int64, block []byte) {
-		pieces, err := encodeVote(&types.Vote{Height: height, BlockID: types.BlockID{Hash: block}, Extension: make([]byte, 2*larkcast.MaxVoteSize)})
+		pieces, err := encodeVote(&types.Vote{Type: step, Height: height, BlockID: types.BlockID{Hash: block}, Extension: make([]byte, 2*larkcast.MaxVoteSize)})
 		nodetest.Must(t, err)
 		for _, piece := range pieces {
 			c.judgeVote(larkcast.Vote{Voter: voter, Data: piece})
@@ -70,6 +72,9 @@ func TestAThirdOfThePowerShowsHowFarTheChainHasCome(t *testing.T) {
 	want(50, 50)
 	vote(second, 51, nil)
 	want(51, 50) // after a vote for nil, the height's block is still to be made
+	step = typespb.PrevoteType
+	vote(second, 52, []byte("a block"))
+	want(52, 50) // a later round may make another
 }
 
 func TestAValidatorWhoseVotesComeLateIsUnheard(t *testing.T) {

@@ -170,7 +170,7 @@ func (g *gossiper) leave(node *cometbft.Node) {
 }
 
 func TestEachPeerGetsTheWholeMempoolInOrderWithTheStampsOfItsFirstOffer(t *testing.T) {
-	for _, scene := range []string{"beside the first", "after a private one", "after the loss of all", "that lags too"} {
+	for _, scene := range []string{"beside the first", "after a private one", "after the loss of all", "that lags too", "one block ahead"} {
 		t.Run(scene, func(t *testing.T) {
 			e, node, _ := oneOfFour(t, func(e *embedded) {
 				if scene == "after a private one" {
@@ -178,7 +178,7 @@ func TestEachPeerGetsTheWholeMempoolInOrderWithTheStampsOfItsFirstOffer(t *testi
 				}
 			})
 			submit(t, node, "early")
-			first, height := e.gossiper(e.startPlain(1)), int64(200)
+			first, height, highest := e.gossiper(e.startPlain(1)), int64(200), int64(200)
 			first.tell(node, 100)
 			first.send(cometbft.Stamp(50), "relayed")
 			first.expect(cometbft.Stamp(100) + "early")
@@ -189,11 +189,13 @@ func TestEachPeerGetsTheWholeMempoolInOrderWithTheStampsOfItsFirstOffer(t *testi
 			case "that lags too":
 				e.fallBehind(node, 200)
 				height = 1
+			case "one block ahead":
+				height, highest = 1, 100
 			}
 			next := e.gossiper(e.startPlain(2))
 			next.tell(node, height)
 			submit(t, node, "late")
-			next.expect(cometbft.Stamp(100)+"early", cometbft.Stamp(50)+"relayed", cometbft.Stamp(200)+"late")
+			next.expect(cometbft.Stamp(100)+"early", cometbft.Stamp(50)+"relayed", cometbft.Stamp(highest)+"late")
 		})
 	}
 }
@@ -250,13 +252,28 @@ func TestANodeThatLaggedBeforeACutOffersItsLastTransactionsAsPosts(t *testing.T)
 	peerAfterACut(t, true, false).expect(cometbft.PostField+"sent", "unsent")
 }
 
+// Such a peer may have committed it, however little it is ahead. One that is level has no block that the node lacks.
+func TestAPeerOfTheEarlierReleaseChecksWhatIsOfferedAgainIfItIsAhead(t *testing.T) {
+	e, node, _ := oneOfFour(t)
+	first := e.gossiper(e.startPlain(1))
+	first.tell(node, 0)
+	submit(t, node, "early")
+	first.expect(cometbft.Stamp(0) + "early")
+	for height, mark := range []string{"", cometbft.PostField} {
+		next := e.gossiper(e.startPlain(2 + height))
+		next.earlier = true
+		next.tell(node, int64(height))
+		next.expect(mark + "early")
+	}
+}
+
 // Such a peer checks a post against two minutes of blocks, and this cut is longer.
 func TestANodeThatLaggedBeforeACutRepeatsNothingThroughAnEarlierRelease(t *testing.T) {
 	peerAfterACut(t, true, true).expect("unsent")
 }
 
 func TestANodeThatWasLevelOffersWhatItTookInACutBeforeItHasCaughtUp(t *testing.T) {
-	withBothReleases(t, func(e *embedded, node *cometbft.Node) {
+	withBothReleases(t, 0, func(e *embedded, node *cometbft.Node) {
 		lost := e.gossiper(e.startPlain(1))
 		lost.tell(node, 0)
 		submit(e.t, node, "accepted")
@@ -266,7 +283,7 @@ func TestANodeThatWasLevelOffersWhatItTookInACutBeforeItHasCaughtUp(t *testing.T
 }
 
 func TestANodeThatLagsOffersWhatOnlyAPeerThatLagsHasHad(t *testing.T) {
-	withBothReleases(t, func(e *embedded, node *cometbft.Node) {
+	withBothReleases(t, 50, func(e *embedded, node *cometbft.Node) {
 		e.fallBehind(node, 50)
 		lagging := e.gossiper(e.startPlain(1))
 		lagging.tell(node, 1)
@@ -275,8 +292,8 @@ func TestANodeThatLagsOffersWhatOnlyAPeerThatLagsHasHad(t *testing.T) {
 	})
 }
 
-// withBothReleases has a peer from far ahead join after a scene. It must get "accepted" before a later transaction.
-func withBothReleases(t *testing.T, scene func(*embedded, *cometbft.Node)) {
+// withBothReleases has a peer from far ahead join after a scene. It must get "accepted" before a later transaction, and be able to check it.
+func withBothReleases(t *testing.T, stamp int64, scene func(*embedded, *cometbft.Node)) {
 	t.Parallel()
 	for name, earlier := range map[string]bool{"this release": false, "977975b4": true} {
 		t.Run(name, func(t *testing.T) {
@@ -287,8 +304,12 @@ func withBothReleases(t *testing.T, scene func(*embedded, *cometbft.Node)) {
 			g.tell(node, 100)
 			submit(t, node, "late")
 			nodetest.Until(t, "the peer gets a transaction", func() bool { return len(g.got) > 0 })
-			if got := <-g.got; !strings.HasSuffix(got, "accepted") {
-				t.Errorf("the transaction was withheld, and %q passed it", got)
+			want := cometbft.Stamp(stamp) + "accepted"
+			if earlier {
+				want = cometbft.PostField + "accepted"
+			}
+			if got := <-g.got; got != want {
+				t.Errorf("the peer got %q, want %q", got, want)
 			}
 		})
 	}

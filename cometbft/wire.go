@@ -194,13 +194,13 @@ func decodeVote(voter larkcast.Key, whole []byte) (*types.Vote, error) {
 	return v, nil
 }
 
-// heightOfBlockVote returns the height of a vote that is not for nil, from its first piece.
+// heightOfBlockVote returns the height of a precommit that is not for nil, from its first piece.
 func heightOfBlockVote(data []byte) (int64, bool) {
 	var raw typespb.Vote
 	if p, err := parsePiece(data); err == nil && p.index == 0 {
 		_ = raw.Unmarshal(p.data) // which keeps the fields before the piece's end
 	}
-	return raw.Height, len(raw.BlockID.Hash) > 0
+	return raw.Height, raw.Type == typespb.PrecommitType && len(raw.BlockID.Hash) > 0
 }
 
 // judgeVote needs no state, since Larkcast admits only the validators' keys.

@@ -19,7 +19,7 @@ Carriers, backlogs, standings, the second offer of the whole mempool and the lis
 | The stamp is the height that the sender has applied. | Not built. It loses a failed transaction that is sent again through a node that lags. |
 | The stamp is an age. | Not built. A message can wait for 30 s in a stream, and clocks differ. |
 | The stamp is the highest of the node's blocks, its peers' heights, and the votes that its inbox has seen. | Built, and wrong: of 8 resends through a slow node it lost 4. The inbox waits for the lock of consensus, which is held while a block is executed. |
-| **The same, with the votes as the judge sees them.** | All 8, in each run. A vote for a block precedes the user's knowledge of its result. |
+| **The same, with the votes as the judge sees them.** | All 8, in each run. A vote for a block precedes the user's knowledge of its result. [Only precommits count](bugs/prevotes-stamp-too-high.md). |
 | The sender asks a peer for its height before each first offer. | Not built. It adds a round trip to each transaction. A peer that is silent for 4 s gets none instead, so what is accepted in a cut is stamped after it. |
 
 A stamp that is too high lets a repeat through to the cache and `CheckTx`, as on CometBFT's own layer. One that is too low drops a resend. So each doubt takes the higher.
@@ -46,9 +46,7 @@ Five nodes went from `977975b4` to stamps one by one, and all 500 nonces that we
 ## What is left
 
 - The index of committed transactions is bounded, and cannot read pruned blocks. Beyond that the cache and `CheckTx` decide.
-- A user sends a transaction through one node, sees it fail, and sends it again through another that was cut off before the failure, within 4 s of that cut's start. It counts as the one that failed.
-  The cut node has written it to a stream, and cannot tell whether that copy is the one in the block. To ask a peer before each first offer would end it.
-  `TestWhatIsAcceptedAsACutBeginsIsStampedAfterIt` shows the early stamp, and is expected to fail. The scene was not run on processes, on either layer.
+- A resend in the first 4 s of a cut had too low a stamp. That is [fixed](bugs/resend-in-a-cut-is-lost.md), unless no peer remembers that time.
 - A peer of `977975b4` checks only posts, against two minutes of blocks. A node that lags marks what it offers such a peer again, and keeps older entries for other peers.
 
 ## Cost

@@ -44,6 +44,20 @@ A few changes were on no list. Two tests lost an earlier release and kept their 
 
 The second reader's own commit `207a31e6`, and the one before it, undid three commits of others by a careless squash. Each of their lines is back, which it has checked.
 
+## The CometBFT connector
+
+Another model, which had written none of the connector, read its replaced tests. Those that demanded that the sender withhold have a changed right answer, and their successors demand exact stamps and the receiver's verdict. These were looser than they had to be:
+
+| test | what had gone | now |
+| --- | --- | --- |
+| The two former known bugs on what a node offers | They took any bytes before the transaction. | The exact stamp, or the mark for a peer of `977975b4`. |
+| `WhatANodeThatLagsOffersToItsNextPeer` | Its scene "one block ahead". Nothing held the bound at which a peer of `977975b4` must check. | The scene is back, and `APeerOfTheEarlierReleaseChecksWhatIsOfferedAgainIfItIsAhead` is new. |
+
+The product passed both. The index's bound is now 524,288 transactions in place of two minutes, by design, and is tested exactly. The relaunch test demands what users want in place of a refusal.
+`AServerOfStateSyncCountsAsAWayToTheChain` tested a distinction that is gone.
+
+That model then replaced `WhatIsAcceptedAsACutBeginsIsStampedAfterIt` itself, and [says why](bugs/resend-in-a-cut-is-lost.md#tests). No second reader has checked that.
+
 ## Planted bugs
 
 Each ran against the tests near its subject.

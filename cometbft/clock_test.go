@@ -13,9 +13,10 @@ func TestAPeersClockGoesByTheFastestOfItsLastReadings(t *testing.T) {
 		for i := range clockSamples + 1 {
 			time.Sleep(time.Second)
 			delay, best := time.Minute, time.Millisecond
-			if i == 0 {
+			switch i {
+			case 0:
 				delay = best
-			} else if i == clockSamples {
+			case clockSamples:
 				best = delay
 			}
 			c = c.with(time.Since(started) - delay)

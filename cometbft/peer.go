@@ -30,26 +30,32 @@ func sourceID(key larkcast.Key) p2p.ID { return p2p.ID(key.String()) }
 type streamPeer struct {
 	*service.BaseService
 	*cmap.CMap
-	key      larkcast.Key
-	id       p2p.ID
-	outbound bool
-	since    time.Time
-	metrics  *p2p.Metrics
-	channels *conn.MConnection
-	height   atomic.Int64
-	base     atomic.Int64              // the height of its first block
-	back     atomic.Pointer[time.Time] // when it first told its height, or ended a silence
-	told     atomic.Pointer[time.Time] // when it last told its height
-	clock    atomic.Pointer[peerClock]
-	stamping atomic.Bool // it takes stamps, as 977975b4 does not
-	offer    func(*streamPeer, types.Tx) (prefix []byte, due bool)
-	unheard  atomic.Pointer[addresses] // the validators whose votes it asks for
-	removed  atomic.Bool
-	supplies atomic.Bool // it has sent a snapshot or a block
+	key            larkcast.Key
+	id             p2p.ID
+	outbound       bool
+	since          time.Time
+	sent, received map[byte]counter // the bytes of each channel
+	channels       *conn.MConnection
+	height         atomic.Int64
+	base           atomic.Int64              // the height of its first block
+	back           atomic.Pointer[time.Time] // when it first told its height, or ended a silence
+	told           atomic.Pointer[time.Time] // when it last told its height
+	clock          atomic.Pointer[peerClock]
+	stamping       atomic.Bool // it takes stamps, as 977975b4 does not
+	offer          func(*streamPeer, types.Tx) (prefix []byte, due bool)
+	unheard        atomic.Pointer[addresses] // the validators whose votes it asks for
+	removed        atomic.Bool
+	supplies       atomic.Bool // it has sent a snapshot or a block
 }
 
-func newStreamPeer(key larkcast.Key, outbound bool, metrics *p2p.Metrics) *streamPeer {
-	p := &streamPeer{CMap: cmap.NewCMap(), key: key, id: peerID(key), outbound: outbound, since: time.Now(), metrics: metrics}
+type counter interface{ Add(float64) }
+
+func newStreamPeer(key larkcast.Key, outbound bool, channels []*conn.ChannelDescriptor, metrics *p2p.Metrics) *streamPeer {
+	p := &streamPeer{CMap: cmap.NewCMap(), key: key, id: peerID(key), outbound: outbound, since: time.Now(), sent: map[byte]counter{}, received: map[byte]counter{}}
+	for _, c := range channels {
+		labels := []string{"peer_id", string(p.id), "chID", fmt.Sprintf("%#x", c.ID)}
+		p.sent[c.ID], p.received[c.ID] = metrics.PeerSendBytesTotal.With(labels...), metrics.PeerReceiveBytesTotal.With(labels...)
+	}
 	p.BaseService = service.NewBaseService(nil, key.String(), p)
 	p.clock.Store(new(peerClock))
 	p.Set(types.PeerStateKey, p)
@@ -107,7 +113,7 @@ func (p *streamPeer) write(channel byte, data []byte, write func(byte, []byte) b
 	if !write(channel, data) {
 		return false
 	}
-	p.metrics.PeerSendBytesTotal.With(p.labels(channel)...).Add(float64(len(data)))
+	p.sent[channel].Add(float64(len(data)))
 	return true
 }
 
@@ -116,8 +122,4 @@ func marshal(m proto.Message) ([]byte, error) {
 		m = w.Wrap()
 	}
 	return proto.Marshal(m)
-}
-
-func (p *streamPeer) labels(channel byte) []string {
-	return []string{"peer_id", string(p.id), "chID", fmt.Sprintf("%#x", channel)}
 }

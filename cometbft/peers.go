@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -155,7 +156,7 @@ func (n *Node) askHeights() {
 // keep makes a stream a peer, until either end gives up on it.
 func (ps *peers) keep(stream larkcast.PeerConn, outbound bool) {
 	defer stream.Close()
-	p, broken := newStreamPeer(stream.Peer(), outbound, ps.metrics), make(chan any, 1)
+	p, broken := newStreamPeer(stream.Peer(), outbound, ps.channels, ps.metrics), make(chan any, 1)
 	settings := p2p.MConnConfig(ps.limits)
 	settings.FlushThrottle = min(settings.FlushThrottle, flushLimit(ps.comet.Config().Consensus.TimeoutCommit))
 	p.channels = conn.NewMConnectionWithConfig(stream, ps.channels,
@@ -218,13 +219,13 @@ func (ps *peers) receive(p *streamPeer, channel byte, data []byte) (err error) {
 	if i < 0 || !p.IsRunning() {
 		return fmt.Errorf("channel %#x is not open", channel)
 	}
-	ps.metrics.PeerReceiveBytesTotal.With(p.labels(channel)...).Add(float64(len(data)))
+	p.received[channel].Add(float64(len(data)))
 	if filter, ok := ps.owners[i].(p2p.MsgBytesFilter); ok {
 		if err := filter.FilterMsgBytes(channel, p, data); err != nil {
 			return err
 		}
 	}
-	m := proto.Clone(ps.channels[i].MessageType)
+	m := reflect.New(reflect.TypeOf(ps.channels[i].MessageType).Elem()).Interface().(proto.Message)
 	if err := proto.Unmarshal(data, m); err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ func (c *Chain) relist() {
 	c.heads.ReportUnlisted()
 	c.wants.DropForbidden()
 	c.limiter.ShareDisk()
-	c.saver.DropUnlisted()
+	c.saver.DropForbidden()
 	c.logs.OpenStored()
 	c.logs.LoadForks()
 	c.logs.KeepTorn()

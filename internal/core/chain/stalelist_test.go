@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -13,7 +12,6 @@ import (
 // Only the trusted nodes were given the seal, and the joiner hears them a second after the thieves.
 func TestAJoinerThatStillListsASealedKeyTakesNoForgedBlock(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "has taken a forged block")
 	a := newAgreeing(t)
 	for _, n := range a.thieves {
 		n.Trust().SetNetwork(network.New("test", 3, nil, nil))

@@ -55,6 +55,10 @@ type Agreement struct {
 	starting                  bool
 	waitingSince, patientFrom env.Time
 	relisted                  bool // during that wait
+	// No block is saved in that wait, until AnswerWait after heardAt, when a peer was first heard in it. A start may never get a quorum.
+	heardAt env.Time
+	holding bool
+	suspend int // the number of the last that was seen
 }
 
 // fact is one thing that is said of a key. With nothing but the key, it says that the key has left.
@@ -156,17 +160,25 @@ func (ag *Agreement) Overruled() (keys []ident.Key) {
 // Awaited reports whether a start has yet to hear enough of the trusted nodes.
 func (ag *Agreement) Awaited() bool { return ag.waitingSince != env.Never }
 
+// holdsBlocks reports whether the trusted nodes may be about to seal any key. That begins with a start or a sleep, and not only at the next review.
+func (ag *Agreement) holdsBlocks() bool {
+	return len(ag.views) > 0 && (ag.slept() || ag.readiness.Starting() && (!ag.starting || ag.holding))
+}
+
+func (ag *Agreement) slept() bool { return ag.node.Env.LastSuspend().Number != ag.suspend }
+
 // Review asks the trusted nodes that are due, and counts their answers.
 func (ag *Agreement) Review() {
 	now, starting := ag.node.Now(), ag.readiness.Starting()
-	if starting && !ag.starting && len(ag.views) > 0 {
+	if starting && (!ag.starting || ag.slept()) && len(ag.views) > 0 {
 		ag.waitingSince, ag.patientFrom, ag.relisted = now, env.Never, false
+		ag.heardAt, ag.holding = env.Never, true
 		for _, v := range ag.views {
 			v.inquiry.Cancel()
 			v.fresh, v.due = false, true
 		}
 	}
-	ag.starting = starting
+	ag.starting, ag.suspend = starting, ag.node.Env.LastSuspend().Number
 	for _, v := range ag.views {
 		if !v.inquiry.Open() && (v.due || ag.Awaited() && !v.fresh && now-v.asked >= local.TickEvery || now-v.asked >= keysEvery && ag.polls(v)) {
 			ag.ask(v)
@@ -199,6 +211,10 @@ func (ag *Agreement) reviewWait() {
 	if ag.readiness.Informed() {
 		ag.patientFrom = min(ag.patientFrom, now)
 	}
+	if ag.heardAt == env.Never && ag.heads.Count(func(r *heads.Row) bool { return r.Peer.Heard > ag.waitingSince }) > 0 {
+		ag.heardAt = now
+	}
+	ag.holding = now-ag.heardAt < local.AnswerWait
 	var paged []env.Time
 	for _, v := range ag.views {
 		paged = append(paged, v.paged)
@@ -210,7 +226,7 @@ func (ag *Agreement) reviewWait() {
 	}
 	// The answers that the start has had so far leave out the added keys, and it has long given up on those that it put off.
 	again := ag.relisted || now-ag.waitingSince > local.TickEvery && slices.ContainsFunc(ag.heads.Claimed(), (*logs.Log).Closed)
-	if ag.waitingSince = env.Never; again && ag.starting {
+	if ag.waitingSince, ag.holding = env.Never, false; again && ag.starting {
 		ag.readiness.StartAgain()
 	}
 }

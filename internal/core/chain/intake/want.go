@@ -75,7 +75,7 @@ func (ws *Wants) Lags(w *Want) bool {
 
 // savable reports whether the age is settled that the block is to be saved with, and its turn has come.
 func (ws *Wants) savable(w *Want) bool {
-	return (w.doubt == nil || w.Noted-w.Born <= minorAge) && !ws.Yields(w) && !ws.contested(w)
+	return !ws.endings.AwaitsSeals() && (w.doubt == nil || w.Noted-w.Born <= minorAge) && !ws.Yields(w) && !ws.contested(w)
 }
 
 // Yields reports whether a rejected block waits for an accepted version of its number that is being served.

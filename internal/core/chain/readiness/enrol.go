@@ -139,7 +139,7 @@ func (tr *Tracker) NoteCaller(p *peer.Peer) {
 // During the wait after the quorum it asks the silent ones again too.
 func (tr *Tracker) askEnrolled() {
 	s := tr.start
-	insist := s.quorumAt != env.Never && !s.waitOver(tr.node.Now())
+	insist := (s.quorumAt != env.Never || s.early.quorum != nil && tr.saver.Withholds()) && !s.waitOver(tr.node.Now())
 	var due []*heads.Row
 	for _, r := range tr.heads.Rows() {
 		again := insist && r.State == heads.Silent && !r.Complete

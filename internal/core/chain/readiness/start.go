@@ -37,7 +37,7 @@ const (
 // knows or learns of, and ends when all of these hold:
 //
 //  1. The answers that count make a quorum. One counts once the node has saved all that it names.
-//  2. All the others have answered too, or AnswerWait has passed since then.
+//  2. All the others have answered too, or AnswerWait has passed since then. See earlyWait for what counts towards that.
 //  3. Nothing that a peer has named is still being served.
 //
 // Invariant: every row of the table was made after since, and none leaves it but for a newer one of its peer.
@@ -59,6 +59,7 @@ type start struct {
 	answeredAt env.Time // when the answers first made a quorum, whether or not they count; or Never
 	informed   bool     // enough of them are in to say where histories begin
 	quorumAt   env.Time // when those that count first did, or Never
+	early      earlyWait
 	watchdog   Watchdog // of the blocks that first answers have named
 	// lateWatchdog is that of the blocks that latecomers have named. It runs from their answers, and counts once they are admitted.
 	lateWatchdog Watchdog
@@ -187,6 +188,7 @@ func (tr *Tracker) reviewStart() {
 		tr.formQuorum()
 		return
 	}
+	tr.reviewEarlyWait()
 	if s.quorumAt != env.Never && !s.waitOver(now) && tr.node.Table.RollHeldBack() {
 		s.quorumAt = now // the wait begins once all have been called
 	}
@@ -289,14 +291,20 @@ func (s *start) expectNamed(first *heads.Row, now env.Time) {
 // so they are all called afresh, and so are holders that had stopped serving.
 func (tr *Tracker) formQuorum() {
 	s, now := tr.start, tr.node.Now()
-	s.quorumAt = now
+	s.quorumAt = now - tr.waitedEarly()
 	s.watchdog.Reset(now)
+	tr.callOthers(tr.counts)
+	tr.node.ReviewWithin(0)
+}
+
+// callOthers calls the peers that the node remembers, and those that some of a quorum miss.
+func (tr *Tracker) callOthers(inQuorum func(*heads.Row) bool) {
 	tr.node.Table.CallRoll(tr.memory.Addresses())
 	// A key's last blocks may be known only to nodes that these peers have lost touch with.
 	if len(tr.node.ListedKeys()) > 0 {
 		var counted []*peer.Peer
 		for _, r := range tr.heads.Rows() {
-			if tr.counts(r) {
+			if inQuorum(r) {
 				counted = append(counted, r.Peer)
 			}
 		}
@@ -304,7 +312,6 @@ func (tr *Tracker) formQuorum() {
 			tr.node.Table.CallMissing(p)
 		}
 	}
-	tr.node.ReviewWithin(0)
 }
 
 // reviewInformed notes when the answers stand for the network. That comes before any of them counts,

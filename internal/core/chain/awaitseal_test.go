@@ -94,3 +94,21 @@ func TestAJoinerThatHearsNoTrustedNodeTakesNoForgedBlock(t *testing.T) {
 		t.Error("the joiner has taken a forged block")
 	}
 }
+
+func TestAThiefsRecordGivesAJoinerNoEndForASealWithoutOne(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "has taken a forged block")
+	a := newAgreeing(t)
+	unmute := a.sealAndMute()
+	a.give(a.trusted, network.Members{Producers: a.remaining(), Retired: []network.Retired{{Key: a.nodes[0].key, Sealed: true}}})
+	a.give(nil, network.Members{Producers: a.listed.Producers})
+	forged := a.extend(a.history[2], 1, a.thieves)[0]
+	a.seed = a.thieves[1]
+	a.plain.restart(memfs.New())
+	a.plain.receive(a.thieves[1], &wire.Record{Header: *forged})
+	a.run(time.Second)
+	unmute()
+	if a.run(time.Minute); a.plain.holds(forged) {
+		t.Error("the joiner has taken a forged block")
+	}
+}

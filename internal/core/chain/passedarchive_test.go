@@ -93,3 +93,25 @@ func TestPassedHeadersMakeNoGapOfABlockThatNeverLeftItsProducer(t *testing.T) {
 		t.Error("a block that no replica saved is a gap")
 	}
 }
+
+func TestAPassedPredecessorThatIsLostEverywhereIsCalledLost(t *testing.T) {
+	t.Parallel()
+	w, n := rejectingWorld(t, 6)
+	first := n.publish(100)
+	second := n.publish(100)
+	w.spread(first, second)
+	old := n.disk.Clone()
+	n.kill()
+	badBody, body := w.body(100), w.body(100)
+	bad := w.sign(0, 2, first.Hash, badBody)
+	bad.Label = "bad"
+	bad.Sig = crypto.Sign(n.private, bad.Signed(w.network.Name))
+	last, holder := w.sign(0, 3, bad.Hash, body), w.nodes[5]
+	holder.Validate = nil
+	holder.push(bad, badBody)
+	holder.push(last, body)
+	w.spread(bad, last)
+	holder.kill()
+	n.restart(old)
+	w.mendsBlock2(n)
+}

@@ -167,7 +167,9 @@ func (rc *Receipts) vouch(a *request) bool {
 	if seeking {
 		return false
 	}
-	if rc.lacksBodies(l, h, a) {
+	if gone := rc.lostBelow(l, h, a.confirm); gone != 0 {
+		lost = max(lost, gone)
+	} else if rc.lacksBodies(l, h, a) {
 		return false
 	}
 	// Reading an old block costs the disk, so the asker pays for it.

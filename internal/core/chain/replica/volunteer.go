@@ -57,6 +57,19 @@ func (rc *Receipts) passedBelow(l *logs.Log, h *block.Header, m *wire.Confirm) i
 	}
 }
 
+// lostBelow returns the highest number of the passed blocks that a request needs, if its producer lacks them all and no holder
+// has been found, or else zero. The receipt then has to say so, as it would of a block that the node had never heard of.
+func (rc *Receipts) lostBelow(l *logs.Log, h *block.Header, m *wire.Confirm) (lost uint64) {
+	for b := range rc.passedBelow(l, h, m) {
+		named := b.Seq >= m.Linked || slices.ContainsFunc(m.Earlier, func(s wire.Stretch) bool { return s.First <= b.Seq && b.Seq <= s.Last })
+		if named || !rc.wants.SoughtInVain(l, b.Seq, local.GoneAfter) {
+			return 0
+		}
+		lost = b.Seq
+	}
+	return lost
+}
+
 // bodiesFrom returns the number from which the node has the bodies of a block's predecessors, down to a base at most.
 // A receipt confirms the pending blocks down to there, so it must not reach over one that was passed and left out.
 func (rc *Receipts) bodiesFrom(h *block.Header, base uint64) uint64 {

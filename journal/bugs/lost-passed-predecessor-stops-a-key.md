@@ -17,7 +17,8 @@ The producer then searches as usual, and reports `lost_block`.
 
 ## Test
 
-`APassedPredecessorThatIsLostEverywhereIsCalledLost`.
+`APassedPredecessorThatIsLostEverywhereIsCalledLost` fails without the fix.
+In seed 163 such a block, which no node had, then lay before the producer's checkpoint. The node advised `force-ready`, which the schedule's operator never used. It now does, after a minute of checks that the loss is true.
 
 ## Cost
 

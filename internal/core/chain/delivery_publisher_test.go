@@ -241,11 +241,16 @@ func (r *deliveryRun) wantLost(n *node, seq uint64) {
 // wantProgress checks that the key gets a new block confirmed through a node, if its operator does what the status advises.
 func (r *deliveryRun) wantProgress(n *node) {
 	next := r.send(n, chain.Request{Body: r.body(100)})
-	for range 120 {
+	for waited := range 120 {
 		if r.pass(time.Second); next.Confirmed {
 			return
 		}
 		r.mend(n, "")
+		// A skipped block cannot be replaced. By now mend has checked for a minute that no node in reach holds it.
+		if lost := n.Lost(r.key); lost != nil && lost.Skipped && waited >= 60 {
+			r.note("node %d is told to go on without block %d", n.index, lost.Seq)
+			n.turn(n.ForceReady)
+		}
 		if next.Err != nil && strings.Contains(next.Err.Error(), "restart without the checkpoint") && r.checkpointIsLost(n) {
 			r.note("node %d restarts without its checkpoint", n.index)
 			r.boot(n)

@@ -49,6 +49,34 @@ Five nodes went from `977975b4` to stamps one by one, and all 500 nonces that we
 - A resend in the first 4 s of a cut had too low a stamp. That is [fixed](bugs/resend-in-a-cut-is-lost.md), unless no peer remembers that time.
 - A peer of `977975b4` checks only posts, against two minutes of blocks. A node that lags marks what it offers such a peer again, and keeps older entries for other peers.
 
+## A second model's runs
+
+Seven processes, one a validator behind a sentry, each took about 20 nonces a second and a failing transaction after every fifth. Caches held 200. A node's own user waited for its transactions before that node was restarted. Each scene ran once.
+
+| scene | accepted | lost | committed again |
+| --- | --- | --- | --- |
+| Three cuts, two pauses and two kills | 14,275 | 0 | 136 |
+| The same, [with precommits only](bugs/prevotes-stamp-too-high.md) | 13,898 | 0 | 0 |
+| An upgrade from `977975b4`, node by node | 7,368 | 0 | 80, all before its end |
+| The same restarts, with `977975b4` alone | 7,515 | 0 | 87 |
+
+The first six repeats of each run were looked at, and are all transactions that fail. `977975b4` sends no stamps, so its copies pass.
+
 ## Cost
 
-A stamp takes 2 to 5 bytes in a message, and a weak pointer in memory. A node that gets transactions from peers reads and hashes each block once more, as one that got posts did. The index takes about 50 bytes for a transaction. None of this was measured.
+A stamp with its time takes about 10 bytes in a message. A node that gets transactions from peers hashes each copy, and reads and hashes each block, once more.
+
+Six real processes shared three cores of an overloaded machine, and two of them kept 8,000 transactions of 235 bytes in their mempools. The versions ran in turn, for 12 s each.
+
+| | `977975b4` | with stamps |
+| --- | --- | --- |
+| Transactions a second | 5,453, 4,675, 5,315 | 4,374, 3,396, 3,488 |
+| CPU for each on each node, µs | 77, 86, 85 | 100, 133, 125 |
+| Mean peak memory, MiB | 231, 222, 231 | 240, 224, 235 |
+| Transactions a second, if `CheckTx` takes 1 ms | 678, 689 | 693, 687 |
+
+So a slow `CheckTx` costs nothing more: CometBFT's local clients make one call at a time anyway. **Nodes that are short of CPU commit 20 to 34% less.** That is not fixed.
+
+A profile gave about 15% to the stamps and the index, much of it for weak pointers and for copies that the cache then refused. Stamps now go by address, and only an entry gets one. Copies wait only for copies of the same transaction, and byte counters are looked up once.
+On six cores the CPU was 144 and 149 µs before, and 131 to 145 with all but the counters, where `977975b4` took 93 to 105. That gain is hardly more than the noise, and no change was measured alone. What is left is spread over the index, the stamps and the garbage collector.
+The connector of `977975b4` on the later Larkcast took 87 and 89 µs, against 70 and 84, so a part may lie outside the connector.

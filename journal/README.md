@@ -135,6 +135,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [cpu-roofline](cpu-roofline.md) | what a node and a machine of twenty must spend, and what cold caches add |
 | [large-publish](large-publish.md) | the stages of a large publish, their roofline, and which of them run side by side |
 | [relay-profile](relay-profile.md) | what a relay spends on a byte, its roofline, and what thirteen prototypes gained |
+| [data-path](data-path.md) | a series, not merged, that doubles a relay's rate; turns, windows and timer slack; why the CPU stayed |
 | [block-path](block-path.md) | what a block costs a node: our own erasure coder, reused memory and fewer wake-ups |
 | [fewer-packets](fewer-packets.md) | joined stripes, rare pings, and fewer announcements and probes |
 | [api](api.md) | timing the interfaces; why a pending publish is 504 |
@@ -216,6 +217,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | patch | commit | page |
 | --- | --- | --- |
 | `data-path/*` | `977975b4` | [relay-profile](relay-profile.md) |
+| `data-path-2/*` | `1e155704` | [data-path](data-path.md) |
 | `shares-without-peers` | `977975b4` | [sealed-keys](sealed-keys.md) |
 | `room-no-borrowing`, `room-no-majority`, `room-no-late-blocks`, `room-no-pool` | `63145f54` | [sealed-keys](sealed-keys.md) |
 | `known-transactions-switches` | `94c495d8` | [known-transactions](known-transactions.md) |

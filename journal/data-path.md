@@ -15,7 +15,7 @@ Three runs of 3 s in turn with `977975b4`, on an idle virtual machine, with ever
 | 1.5 MB | 100, 72, 87 | 197, 213, 228 | 2.45 | 11.4, 14.0, 13.0 | 11.4, 10.8, 10.2 | 0.83 |
 | 16 MiB | 100, 92, 87 | 178, 183, 175 | 1.9 | 10.9, 11.8, 13.0 | 10.5, 10.6, 10.5 | 0.89 |
 
-Producers and leaves save nothing: their medians are 0.94 to 1.07 of the release's. With 128 KB the p99 fell from about 240 ms to 106.
+Producers and leaves save nothing: their medians are 0.93 to 1.07 of the release's. With 128 KB the p99 fell from about 240 ms to 106.
 
 ## Each change
 

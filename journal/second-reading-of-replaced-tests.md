@@ -72,3 +72,16 @@ Each ran against the tests near its subject.
 | A consumer releases blocks that no header proves taken | 4 |
 | An old place ignores a fork that its node shows | 4 |
 | Every count of missed votes is called exact | 2 |
+
+## Later replacements
+
+A further model, which wrote none of these three, read them.
+
+| test | verdict |
+| --- | --- |
+| `AConsumersNodeFetchesPassedBodiesBeforeTheirReplicasDropThem` | Its first check demanded the delay that was the fault. It now demands the bodies, and none on an idle node. As strict. |
+| The operator of `DeliveryThroughRandomFaults` forces a node ready for a lost block below its checkpoint. | That is the note's advice, and comes only after a minute of checks that no node in reach holds the block. A false loss still fails. |
+| `WhatIsAcceptedAsACutBeginsIsStampedAfterIt` | It demanded a mechanism. Its replacements demand the outcome: the resend is committed, and the repeat is not. |
+
+`VotesThatAStormLosesForWantOfCPUAreCountedAndShown` needs a storm that loses 1 to 15% of its votes. Since votes are fetched until they are 20 s old, its storm of 12 s loses none, where it lost over 1%.
+Storms of 18, 24 and 30 s lose 1.7, 5.6 and 10.7%, and pass every assertion unchanged. The test now has 24 s.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 )
 
 // The sides fetch each other's votes while they compare their counts, so those are of every stage between.
@@ -74,7 +73,6 @@ func TestAVoteThatIsCountedThenDroppedThenFetchedIsLostNowhere(t *testing.T) {
 
 func TestVotesThatAValidatorCastWhileItsSentriesWereDownAreReported(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "readers were told of none")
 	w := newWorld(t, 5, 0)
 	validator, sentry, n := w.nodes[0], w.nodes[1], w.nodes[2]
 	validator.hideBehind(w.nodes[1:2])

@@ -141,8 +141,8 @@ func TestAQuestionWhoseAnswerWasLostDoesNotTakeAnEarlierPage(t *testing.T) {
 	w.run(time.Minute)
 	_, end := n.window.periods()
 	period, voter := end-2, tagOf(&other.self)
-	n.intake.losses.ask(n.view[other], period, voter+1)
-	n.intake.losses.ask(n.view[other], period, 0)
+	n.intake.losses.ask(n.view[other], period, voter+1, true)
+	n.intake.losses.ask(n.view[other], period, 0, true)
 	n.hear(other, &wire.VoteCensus{Period: period, Voters: []wire.VoterCount{{Voter: voter, Count: 9}}, Next: voter + 1})
 	if counted := n.counted("drop_vote_never_came"); counted != 9 {
 		t.Errorf("it counts %d of the first page's 9 votes", counted)

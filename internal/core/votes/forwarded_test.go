@@ -1,0 +1,123 @@
+package votes
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// castCutOff has the first node accept votes that reach nobody, while others vote too. It returns both once peers have forgotten them.
+func (w *world) castCutOff(others []*node) (own, theirs []string) {
+	w.vote(others, 50, retention+Window)
+	w.part(w.nodes[:1])
+	for range 10 {
+		if data := w.ballot(128); w.nodes[0].cast(data) == nil {
+			own = append(own, data)
+		}
+		theirs = append(theirs, w.vote(others, 100, 100*time.Millisecond)...)
+	}
+	if len(own) == 0 {
+		w.t.Fatal("no vote was accepted")
+	}
+	return own, append(theirs, w.vote(others, 50, retention+2*Window)...)
+}
+
+// The voter has one contact, and each node that restarts has only the next.
+func TestAVotersCountPassesThroughNodesThatHaveRestarted(t *testing.T) {
+	t.Parallel()
+	for hops := 1; hops <= 3; hops++ {
+		t.Run(fmt.Sprint(hops), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, hops+4, 0)
+			restarted, others := w.nodes[1:1+hops], w.nodes[1+hops:]
+			own, _ := w.castCutOff(others)
+			w.run(2 * Window)
+			for range 2 { // the first run takes the count to nobody but the voter
+				w.part(w.nodes[:1+hops])
+				for _, n := range restarted {
+					n.start()
+					n.reports, n.missed, n.missedEarly = nil, 0, 0
+				}
+				w.run(tellingTime)
+			}
+			w.part(nil)
+			for i, n := range w.nodes {
+				n.Contacts = slices.DeleteFunc(n.Contacts, func(p *peer.Peer) bool {
+					j := slices.Index(w.nodes, p.Session.(*node))
+					return min(i, j) < hops && max(i, j)-min(i, j) > 1 || j == 0 // nobody polls the voter
+				})
+			}
+			w.run(3 * tellingTime)
+			for i, n := range others {
+				if n.missed != len(own) {
+					t.Errorf("%d votes were lost, and node %d told its readers of %d", len(own), i, n.missed)
+				}
+			}
+			for _, n := range restarted {
+				if told := n.missed + n.missedEarly; told > 0 {
+					t.Errorf("a node told its readers of %d votes from before its start", told)
+				}
+			}
+			w.expectNoExactCount()
+		})
+	}
+}
+
+// The validator is paused, so it has yet to report the time when its own count comes back to it.
+func TestAForwardedCountVouchesForNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 0)
+	validator := w.nodes[0]
+	validator.hideBehind(w.nodes[1:2])
+	w.run(retention + Window)
+	w.part(w.nodes[:1])
+	if err := validator.cast("own"); err != nil {
+		t.Fatal(err)
+	}
+	theirs := w.vote(w.nodes[2:], 10, 100*time.Millisecond)
+	w.run(Window + time.Second)
+	validator.Paused = true
+	w.run(3 * retention)
+	for _, n := range w.nodes[1:] {
+		n.start()
+	}
+	validator.hideBehind(w.nodes[1:2])
+	w.part(nil)
+	validator.Paused = false
+	w.run(2 * tellingTime)
+	if len(w.nodes[1].window.forwarded.order) == 0 {
+		t.Error("the sentry forwards no count")
+	}
+	validator.expectTold(theirs)
+}
+
+func TestALiarAboutTheTimeBeforeTheStartFillsNoTableAndRaisesNoCount(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 0)
+	n, liar := w.nodes[0], w.nodes[1]
+	period, _ := n.window.periods()
+	period -= 2 * recentPeriods
+	liar.filter = func(m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.VoteTally:
+			if m.Poll {
+				period -= pollPeriods
+				return &wire.VoteTally{Poll: true, First: m.First, FirstPeriod: period, Periods: []uint32{9, 9, 9, 9}, Digests: []uint32{1, 2, 3, 4}}
+			}
+		case *wire.VoteCensus:
+			return &wire.VoteCensus{Period: m.Period, Digest: 1, Voters: []wire.VoterCount{{Voter: tagOf(&liar.self), Count: 9}}}
+		}
+		return m
+	}
+	w.vote(w.nodes[2:], 5, 3*time.Minute)
+	if f := &n.window.forwarded; len(f.order) != pagePeriods || len(f.censuses) != pagePeriods {
+		t.Errorf("%d periods are forwarded, with %d censuses", len(f.order), len(f.censuses))
+	}
+	if len(n.reports) > 0 {
+		t.Errorf("readers were told %+v", n.reports)
+	}
+}

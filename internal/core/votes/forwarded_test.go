@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -88,6 +89,7 @@ func TestAForwardedCountVouchesForNothing(t *testing.T) {
 	validator.hideBehind(w.nodes[1:2])
 	w.part(nil)
 	validator.Paused = false
+	validator.Wake()
 	w.run(2 * tellingTime)
 	if len(w.nodes[1].window.forwarded.order) == 0 {
 		t.Error("the sentry forwards no count")
@@ -120,4 +122,39 @@ func TestALiarAboutTheTimeBeforeTheStartFillsNoTableAndRaisesNoCount(t *testing.
 	if len(n.reports) > 0 {
 		t.Errorf("readers were told %+v", n.reports)
 	}
+}
+
+// restartCutOffSentry has the only sentry acknowledge votes while it is cut off from everyone else, and die some time later.
+func restartCutOffSentry(t *testing.T, lives time.Duration) {
+	w := newWorld(t, 5, 0)
+	validator, sentry, n := w.nodes[0], w.nodes[1], w.nodes[2]
+	validator.hideBehind(w.nodes[1:2])
+	w.vote(w.nodes[3:], 50, retention+Window)
+	w.part(w.nodes[:2])
+	cast := w.vote(w.nodes[:1], 10, time.Second)
+	w.vote(w.nodes[3:], 50, lives)
+	sentry.Paused = true
+	w.vote(w.nodes[3:], 50, retention+2*Window)
+	sentry.Paused = false
+	sentry.start()
+	w.part(nil)
+	validator.hideBehind(w.nodes[1:2])
+	w.run(2 * tellingTime)
+	if lost := n.lacks(cast); lost == 0 || n.missed != lost {
+		t.Errorf("after %v, %d votes were lost, and readers were told of %d", lives, lost, n.missed)
+	}
+}
+
+func TestVotesThatDieWithTheOnlySentryAreReported(t *testing.T) {
+	t.Parallel()
+	for _, lives := range []time.Duration{0, Window, 2 * Window, 3 * Window} {
+		restartCutOffSentry(t, lives)
+	}
+}
+
+// The sentry's census agrees with the validator's, which then recalls the period no more.
+func TestVotesThatDieWithASentryThatWasLongCutOffAreReported(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "readers were told of 0")
+	restartCutOffSentry(t, 2*retention)
 }

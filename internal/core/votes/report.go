@@ -214,6 +214,9 @@ func (r *reporter) reportUnknown(end uint64) {
 		first := r.swept
 		r.swept = max(first, end-min(end, keptPeriods)) // nothing is known of older ones
 		for r.swept < end && !r.vouchedFor(r.swept) {
+			if s := r.window.census.sheets[r.swept]; s != nil && s.digest != 0 { // the peers that took its votes may have died with them
+				r.window.recall(r.swept)
+			}
 			r.swept++
 		}
 		if r.swept > first {

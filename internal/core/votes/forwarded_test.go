@@ -90,10 +90,14 @@ func TestAForwardedCountVouchesForNothing(t *testing.T) {
 	w.part(nil)
 	validator.Paused = false
 	validator.Wake()
-	w.run(2 * tellingTime)
-	if len(w.nodes[1].window.forwarded.order) == 0 {
-		t.Error("the sentry forwards no count")
+	sentry, period := w.nodes[1], periodOf(w.signed["own"]>>slotBits)
+	if !w.clock.RunUntil(Window, func() bool { return sentry.window.forwarded.sheet(period).digest != 0 }) {
+		t.Fatal("the sentry forwards no count")
 	}
+	poll := &wire.VoteTally{Poll: true, First: sentry.recovery.ripeEnd()}
+	sentry.window.forwarded.show(poll, period)
+	validator.hear(sentry, poll)
+	w.run(2 * tellingTime)
 	validator.expectTold(theirs)
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -151,14 +150,7 @@ func restartCutOffSentry(t *testing.T, lives time.Duration) {
 
 func TestVotesThatDieWithTheOnlySentryAreReported(t *testing.T) {
 	t.Parallel()
-	for _, lives := range []time.Duration{0, Window, 2 * Window, 3 * Window} {
+	for _, lives := range []time.Duration{0, Window, 2 * Window, 3 * Window, retention, 2 * retention, 6 * retention} {
 		restartCutOffSentry(t, lives)
 	}
-}
-
-// The sentry's census agrees with the validator's, which then recalls the period no more.
-func TestVotesThatDieWithASentryThatWasLongCutOffAreReported(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "readers were told of 0")
-	restartCutOffSentry(t, 2*retention)
 }

@@ -23,6 +23,8 @@ The cost is that every other poll of such a node shows an old period in place of
   It would also stop recalling the period, so a second restart of the sentry would lose the count. So a recalled period neither vouches nor ends a recall, and answers show no forwarded digest.
 - **Votes that a sentry has acknowledged are not stranded.** With forwarding alone, a sentry that was cut off, acknowledged ten votes and died 0, 10 or 40 s later left all ten unreported.
   A node now also recalls each period that it reports as `unknown`, if it had votes in it. A sentry that is cut off does not vouch, so that covers a death after 0, 5, 10 and 15 s.
+- **A sentry's agreement proves nothing.** One that is cut off shows a period to its validator once that is 25 s old. Their digests agreed, the recall ended, and a death after 40 s was still silent.
+  We thought that this needed a field in the tally. It is enough that a node behind sentries ends no recall: deaths after 20, 40 and 120 s are now reported too.
 
 ## Measured, in virtual time
 
@@ -31,8 +33,7 @@ A peer that recalls four new periods in every poll for three minutes fills the 6
 
 ## Open
 
-- A sentry that is cut off shows a period to its validator once that is 25 s old, vouched for or not. Their digests then agree and the recall ends, so the count is lost if the sentry restarts before the cut heals. It fails at 40 s, and is a known issue.
-  The sentry would have to say that nobody has vouched to it, which needs a field in the tally.
-- Nodes that are cut off together vouch for each other. If a voter's votes reached only those, and they restart, the voter recalls nothing. We did not test that.
+- A validator with 64 periods to recall shows each in one poll of 128, so a restarted sentry can learn of a loss minutes late. We did not measure that.
+- Nodes that are cut off together vouch for each other. If the votes of a voter without sentries reached only those, and they restart before the cut heals, the voter recalls nothing. Others then depend on its answers to their polls, or on totals. We did not test that.
 - A node of `977975b4` that has restarted forwards nothing. The messages are unchanged, but we ran no mixed network, and no real processes.
 - A liar can push honest periods out of the table. Their voter recalls them again, so they come back.

@@ -148,6 +148,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [sidecar](sidecar.md) | judges that may be slow, an outside signer, and bans |
 | [cometbft](cometbft.md) † | CometBFT with no other network, and against its own layer at its best |
 | [cometbft-stamps](cometbft-stamps.md) | why the receiver decides which transaction is a repeat |
+| [cometbft-repeats](cometbft-repeats.md) † | which repeats of a transaction the connector stopped by rules at the sender |
 | [cometbft-transactions](cometbft-transactions.md) | why a topic is no mempool, and what CometBFT's own reactor costs |
 | [topics](topics.md) | offering and pulling messages, sends against time, ranks for loud posters, receipts, and neighbours that withhold |
 | [streams](streams.md) | QUIC inside the sessions, rates that the receiver grants, and finding providers |
@@ -195,6 +196,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [late-blocks](late-blocks.md) † | what made blocks take over 6 s, and what is left of that tail |
 | [slack-in-the-schedules](slack-in-the-schedules.md) | why slow links, random loss and starts had no slack, and the three causes that are left |
 | [final-sweeps](final-sweeps.md) | fresh schedules on the final code, and the causes and rates of their failures |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | what the seventh release's fixes cost on real nodes |
 | [marginal-schedules](marginal-schedules.md) | the causes of late blocks and starts in random schedules: five fixed, and the common ones that are left |
 | [audit](audit.md) | what a check from outside found |
 | [versions](versions.md) | three versions in turn on one machine, and the head start on real processes |
@@ -202,7 +204,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 
 ## Bugs
 
-[bugs/](bugs) has one page for each bug that testers or reviews found after `87fee5a`: who found it, how it showed, its cause, the fix and its cost, what was tried
+[bugs/](bugs/README.md) has an index by subject, and one page for each bug that testers or reviews found after `87fee5a`: who found it, how it showed, its cause, the fix and its cost, what was tried
 in vain, and the test. Many are bugs of an earlier fix, and link to it. Those that are still open are among the [known issues](../docs/known-issues.md).
 
 ## The designs that lost

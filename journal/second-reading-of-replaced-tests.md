@@ -85,3 +85,7 @@ A further model, which wrote none of these three, read them.
 
 `VotesThatAStormLosesForWantOfCPUAreCountedAndShown` needs a storm that loses 1 to 15% of its votes. Since votes are fetched until they are 20 s old, its storm of 12 s loses none, where it lost over 1%.
 Storms of 18, 24 and 30 s lose 1.7, 5.6 and 10.7%, and pass every assertion unchanged. The test now has 24 s.
+
+Seed 83 of `TrustedNodesThroughRetention` failed because a node was unready 2.2 s after a partition had healed. Both producers and most nodes had been on the far side, so it lacked 22 blocks of each that most peers had long held.
+Promise 2 demands that it is unready then, and it had them all 1 s later. The test counted only the far side as having been cut off.
+It now allows the reason "behind", for 10 s from that side's return, while the node does lack a block that a returned node has held for 10 s.

@@ -377,12 +377,26 @@ func (r *retentionRun) fillsGap(a *application, conflict, sibling stream.Event) 
 		conflict.Possible && slices.Equal(conflict.Hashes, []ident.Hash{r.hashes[at]})
 }
 
+// catchesUp reports whether a node says that it is behind, and does lack a block that the far side of a partition has long held.
+// The node has the promised 10 s from that side's return, whichever side it was on itself.
+func (r *retentionRun) catchesUp(n *node) bool {
+	now := r.clock.Now()
+	return n.Why() == chain.Behind && slices.ContainsFunc(r.nodes, func(far *node) bool {
+		a := r.apps[far.index]
+		return r.up(far) && a.rejoined != 0 && now-a.rejoined < 10*time.Second && slices.ContainsFunc(r.nodes[:2], func(producer *node) bool {
+			return slices.ContainsFunc(far.Store.Between(producer.key, 1, store.MaxSeq), func(h *block.Header) bool {
+				return h.Seq > n.Store.Head(producer.key) && now-a.savedAt[h.Ref()] >= 10*time.Second
+			})
+		})
+	})
+}
+
 // wantWindow checks that a settled node is ready, and holds each confirmed block of the window that is in reach.
 func (r *retentionRun) wantWindow(n *node) {
 	if !r.settled(n) || r.clock.Now()%(5*time.Second) >= 250*time.Millisecond {
 		return
 	}
-	if !n.Ready() {
+	if !n.Ready() && !r.catchesUp(n) {
 		r.t.Errorf("%v: node %d is not ready: %s", r.clock.Now(), n.index, n.Why())
 	}
 	for h, published := range r.confirmed {

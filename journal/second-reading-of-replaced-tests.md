@@ -88,4 +88,5 @@ Storms of 18, 24 and 30 s lose 1.7, 5.6 and 10.7%, and pass every assertion unch
 
 Seed 83 of `TrustedNodesThroughRetention` failed because a node was unready 2.2 s after a partition had healed. Both producers and most nodes had been on the far side, so it lacked 22 blocks of each that most peers had long held.
 Promise 2 demands that it is unready then, and it had them all 1 s later. The test counted only the far side as having been cut off.
-It now allows the reason "behind", for 10 s from that side's return, while the node does lack a block that a returned node has held for 10 s.
+It now allows the reason "behind", for 10 s from that side's return, while most nodes in reach have held later blocks of every active producer for 10 s.
+The first version asked only for one such holder and one producer. A second reader (a model) saw that a false "behind" could pass, and proposed this rule. Another read the storm's change, and found it as strict.

@@ -377,18 +377,32 @@ func (r *retentionRun) fillsGap(a *application, conflict, sibling stream.Event) 
 		conflict.Possible && slices.Equal(conflict.Hashes, []ident.Hash{r.hashes[at]})
 }
 
-// catchesUp reports whether a node says that it is behind, and does lack a block that the far side of a partition has long held.
-// The node has the promised 10 s from that side's return, whichever side it was on itself.
+// catchesUp reports whether a node says that it is behind, and promise 2 has it say so: it trails most peers on every active producer.
+// The node has the promised 10 s from the return of a partition's far side, whichever side it was on itself.
 func (r *retentionRun) catchesUp(n *node) bool {
-	now := r.clock.Now()
-	return n.Why() == chain.Behind && slices.ContainsFunc(r.nodes, func(far *node) bool {
-		a := r.apps[far.index]
-		return r.up(far) && a.rejoined != 0 && now-a.rejoined < 10*time.Second && slices.ContainsFunc(r.nodes[:2], func(producer *node) bool {
-			return slices.ContainsFunc(far.Store.Between(producer.key, 1, store.MaxSeq), func(h *block.Header) bool {
-				return h.Seq > n.Store.Head(producer.key) && now-a.savedAt[h.Ref()] >= 10*time.Second
-			})
-		})
-	})
+	healed := slices.ContainsFunc(r.apps, func(a *application) bool { return a.rejoined != 0 && r.clock.Now()-a.rejoined < 10*time.Second })
+	trails := func(producer *node) bool { return r.network.IsProducer(producer.key) && r.trailsMost(n, producer.key) }
+	spared := func(producer *node) bool {
+		return r.network.IsProducer(producer.key) && !r.idle[producer.index] && !trails(producer)
+	}
+	return n.Why() == chain.Behind && healed && slices.ContainsFunc(r.nodes[:2], trails) && !slices.ContainsFunc(r.nodes[:2], spared)
+}
+
+// trailsMost reports whether most of the other nodes in reach have held a block above a node's head for 10 s.
+func (r *retentionRun) trailsMost(n *node, producer ident.Key) bool {
+	peers, ahead := 0, 0
+	for _, other := range r.nodes {
+		a := r.apps[other.index]
+		if other == n || !r.up(other) || a.cut || a.parted {
+			continue
+		}
+		peers++
+		old := func(h *block.Header) bool { return r.clock.Now()-a.savedAt[h.Ref()] >= 10*time.Second }
+		if slices.ContainsFunc(other.Store.Between(producer, n.Store.Head(producer)+1, store.MaxSeq), old) {
+			ahead++
+		}
+	}
+	return 2*ahead > peers
 }
 
 // wantWindow checks that a settled node is ready, and holds each confirmed block of the window that is in reach.

@@ -58,7 +58,7 @@ No check was dropped. `generated` works in a copy, since others compile those fi
 | `tests`, `chain`, `lint`, compiling | not measured; taken as 90 | |
 | `real-time` | about 12 | `cometbft`: 183 to 251 s on four busy cores, and one test takes 124 s |
 
-That is about 10 minutes of 32 cores, and then 3 in real time. **It is an estimate:** the machine was never idle for a whole run.
+That suggested 13 minutes. The first whole run on 32 idle cores took 698 s, without the last job, which a failure skipped.
 Random schedules run at a low priority, so that the long chains get a whole core from the start.
 
 The longest chain was not where it was first sought. Forty tests of `faults` and `push` ran their subtests in parallel, but took turns with each other.
@@ -68,6 +68,14 @@ Two waits were shortened. The NAT tests run side by side: 213 to 232 s before, 9
 
 Sharing cores would have added a failure by chance: a schedule counted as unfinished after 5 minutes on the wall, and a gathered one needs 30 s of a core.
 The 5 minutes are now its share of the process's CPU time.
+
+## Virtual time brought a failure by chance of its own
+
+In that run the root's tests died under `-race`, with a segmentation fault inside the race detector. A `select` on a timer that is already due fires it on the caller's thread, and all timers of a
+synctest bubble share one context of the detector. So two threads can use that context at once. It seems to be Go's issue 78156. Fifteen stress runs of each test had not shown it.
+
+Eight goroutines that select on `time.After(0)` in one bubble crashed 10 runs of 10 with `-cpu 8`, and none of 10 with `-cpu 1`. A timer fires without preemption, so one processor rules it out.
+The packages in virtual time that use synctest are now raced on one. The detector goes by the order of synchronization, and needs no parallelism. The cost is that a node then has one worker in most lanes: several are raced only by the tests in real time.
 
 ## Real time
 

@@ -41,3 +41,17 @@ All six runs kept all five promises. By the medians, upload and the p95 are 2% h
 | CPU, ms a node and block | 99.9, 86.3, 86.4 | 86.5, 89.5, 89.1 | 92.4, 76.1, 80.6 | 82.0, 83.5, 83.3 |
 
 The host took processors from the very first run, which waited 56 s for them. The 9% more upload of `2cb03755` came from [a mistake that is fixed](bugs/held-back-pushes-are-topped-up.md).
+
+## The fixes since the seventh release
+
+`larkspur` with 200 real nodes on 32 AMD EPYC cores, `977975b4` and `54e6c884` in turn, three times each. No run missed a block or broke a promise.
+The first seed ran for 21 s and the second for 15. "Wait" is the seconds for which the machine's processors waited for their host.
+
+| seed | build | p50, s | p95, s | CPU for a node and block, ms | wait |
+| --- | --- | --- | --- | --- | --- |
+| 7301 | `977975b4` | 0.43, 0.40, 0.41 | 0.52, 0.54, 0.55 | 91, 80, 82 | 7, 12, 16 |
+| 7301 | `54e6c884` | 0.53, 0.46, 0.50 | 0.64, 0.54, 0.53 | 90, 90, 90 | 93, 68, 23 |
+| 7302 | `977975b4` | 0.45, 0.54, 0.45 | 0.53, 0.60, 0.52 | 94, 95, 87 | 19, 38, 12 |
+| 7302 | `54e6c884` | 0.46, 0.50, 0.45 | 0.50, 0.55, 0.52 | 93, 96, 87 | 16, 74, 6 |
+
+With the first seed the median was 22% slower and the CPU 10% higher, but the host also took six times as much. The second seed was run to tell those apart, and shows no difference.

@@ -116,7 +116,7 @@ func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) 
 	}
 	now := h.env.Now()
 	c := &contact{subnet: subnet, luck: luck(h.cells.salt, id.Top()), speed: speed(0), opened: now, kept: now, used: now, sent: now}
-	c.Peer.Session, c.NeighbourLag = c, h.neighbourLag
+	c.Peer.Session, c.NeighbourLag, c.Budget = c, h.neighbourLag, h.budget
 	if earlier != nil && earlier.Addr == addr && contactOf(&earlier.Peer).introduced {
 		c.past = flagIf(earlier.Reachable, wire.WasReachable) | flagIf(!earlier.Reachable, wire.WasUnreachable)
 	}

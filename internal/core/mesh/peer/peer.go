@@ -56,6 +56,8 @@ type Peer struct {
 	RTT time.Duration
 	// NeighbourLag is the same for all of a node's peers.
 	NeighbourLag *NeighbourLag
+	// Budget is the same for all of them too.
+	Budget *Budget
 	// Replies belongs to the uplink's scheduler.
 	Replies env.Bucket
 
@@ -67,6 +69,7 @@ type Peer struct {
 
 	asked  env.Time // when the oldest request that it left unanswered was found overdue
 	silent bool
+	owed   float32 // tokens of the Budget
 
 	slots []slotValue
 }

@@ -73,6 +73,9 @@ func (b *Mover) guess(t *Transfer) {
 
 func (b *Mover) fetched(t *fetch.Target, body []byte) bool {
 	if !t.Header.IsHint() {
+		if _, trace := b.owner.Awaited(t.Ref); trace != nil {
+			trace.Enough = t.Parts().EnoughAt
+		}
 		return b.owner.Complete(t.Ref, body)
 	}
 	b.hints.Complete(b.hints.Get(t.Ref))

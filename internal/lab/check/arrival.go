@@ -40,6 +40,7 @@ func (c *checker) checkArrivals() {
 		}
 	}
 	c.summarize(&s)
+	c.result.Timeline = c.timeline(s.byBlock)
 }
 
 // owedLive reports whether n is up and connected to the producer from a time until the block is due,

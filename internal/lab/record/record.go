@@ -70,6 +70,7 @@ type Node struct {
 	Replacements []Replacement               `json:",omitempty"`
 	Reads        []Read                      `json:",omitempty"`
 	Saves        []Save                      `json:",omitempty"`
+	Steps        []Steps                     `json:",omitempty"`
 	Inventories  []Inventory                 `json:",omitempty"`
 	Stream       []Event                     `json:",omitempty"`
 	Handed       map[block.Ref]int           `json:",omitempty"` // the least depth, which is the largest subtree

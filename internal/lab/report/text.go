@@ -28,6 +28,7 @@ func Text(w io.Writer, r *check.Result) error {
 				printable(class.Name), l.Samples, secs(l.P50), secs(l.P95), secs(l.P99), secs(l.WorstNodeP99), r.Upload.ByLink[class.Name])
 		}
 	}
+	writeTimeline(table, r.Timeline)
 	if err := table.Flush(); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/core/bulk/latency"
 	"github.com/larkcast/larkcast/internal/host/machine"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/lab/classic"
@@ -152,6 +153,11 @@ func (c *child) NewCore(config core.Config) *core.Node {
 		hint.At = c.clock.Now()
 		c.send(report{Hint: &hint})
 	})
+	monitor := config.OnTimed
+	config.OnTimed = func(t latency.Timing) {
+		c.send(report{Steps: new(record.StepsOf(c.clock.Now(), t))})
+		monitor(t)
+	}
 	config.Crypto = c.filter.Crypto(config.Crypto)
 	// The links are emulated on the node's own port. No NAT would let a datagram from another one in.
 	config.SendAside = func(d wire.Datagram) {

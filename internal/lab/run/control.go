@@ -53,6 +53,7 @@ type settings struct {
 type report struct {
 	Opened *record.Inventory // its time is on the common clock
 	Saved  *saved
+	Steps  *record.Steps // its time is on the common clock
 	Heard  *record.Heard // its times are on the common clock
 	Hint   *record.Hint  // likewise
 	Usage  *usage

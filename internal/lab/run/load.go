@@ -3,6 +3,7 @@ package run
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	ps "github.com/shirou/gopsutil/v4/process"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/clock"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/service/daemon"
 )
@@ -25,6 +27,9 @@ const (
 	syncLimit    check.Seconds = 0.050 // at p99
 	busyLimit                  = 0.85  // at p95
 )
+
+// useEvery is short beside the time that a block takes.
+const useEvery = 100 * time.Millisecond
 
 // maxStall bounds what a stalled host adds to the checker's tolerance, so that it excuses no real delay.
 const maxStall = 500 * time.Millisecond
@@ -95,6 +100,26 @@ func (l *Lab) measureLoad(ctx context.Context) {
 		for _, m := range l.members {
 			m.weigh()
 		}
+	}
+}
+
+// sampleUse records what the machine's processors do, until ctx ends. It records nothing where the system does not tell.
+func (l *Lab) sampleUse(ctx context.Context) {
+	first, _ := cpu.Times(false)
+	for len(first) == 1 && clock.Sleep(ctx, useEvery) {
+		times, _ := cpu.Times(false)
+		if len(times) != 1 {
+			return
+		}
+		a, b := first[0], times[0]
+		ms := func(seconds float64) int32 { return int32(math.Round(seconds * 1000)) }
+		use := record.Use{
+			At: l.Now(), User: ms(b.User + b.Nice - a.User - a.Nice), Kernel: ms(b.System + b.Irq + b.Softirq - a.System - a.Irq - a.Softirq),
+			Stolen: ms(b.Steal - a.Steal), Disk: ms(b.Iowait - a.Iowait), Idle: ms(b.Idle - a.Idle),
+		}
+		l.load.mu.Lock()
+		l.load.Load.Uses = append(l.load.Load.Uses, use)
+		l.load.mu.Unlock()
 	}
 }
 

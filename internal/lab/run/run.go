@@ -68,6 +68,7 @@ func (l *Lab) Run(ctx context.Context) (*record.Record, error) {
 	}
 	if l.until(ctx, 0) {
 		l.setMeasuring(true)
+		busy.Go(func() { l.sampleUse(traffic) })
 		l.measureLoad(ctx)
 		l.setMeasuring(false)
 	}

@@ -1,6 +1,7 @@
 package latency
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
@@ -46,6 +47,8 @@ type Timing struct {
 	Spent [Causes]time.Duration
 	// Witnesses is how many peers gave a credible age.
 	Witnesses int
+	// Receiving, Rebuilding and Writing are the steps from the node's first word of the block, by its own clock alone.
+	Receiving, Rebuilding, Writing time.Duration
 }
 
 // Cause returns what took most of the time.
@@ -64,6 +67,9 @@ func (t *Timing) Cause() Cause {
 func (m *Meter) Time(h *block.Header, via Via, t *Trace, published Estimate, limited bool) Timing {
 	now := m.env.Now()
 	timing := Timing{Header: h, Via: via, Took: now - published.At, Witnesses: published.Witnesses}
+	whole := cmp.Or(t.whole, now)
+	enough := max(t.Heard, min(cmp.Or(t.Enough, whole), whole))
+	timing.Receiving, timing.Rebuilding, timing.Writing = enough-t.Heard, whole-enough, now-whole
 	// Each step lasts from the end of the one before. What a pause, a failing disk or a wait for a processor
 	// covers of it is theirs.
 	began := published.At

@@ -20,6 +20,8 @@ type Trace struct {
 	Heard env.Time
 	// Announced says that a peer announced the block before its header came.
 	Announced bool
+	// Enough is when the last shred came that the rebuild needed, or zero.
+	Enough env.Time
 
 	accepted env.Time // when the application stopped deferring it, or zero
 	whole    env.Time // when its body was rebuilt, or zero

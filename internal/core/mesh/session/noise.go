@@ -26,7 +26,7 @@ func Noise() Crypto { return noiseCrypto{} }
 const staticContext = "larkcast session key\x00"
 
 var (
-	noiseSuite     = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+	noiseSuite     = noise.NewCipherSuite(dh25519{}, noise.CipherAESGCM, noise.HashSHA256)
 	errCertificate = errors.New("the static key is not signed by the node's key")
 )
 

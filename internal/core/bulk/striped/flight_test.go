@@ -63,6 +63,19 @@ func TestABusyRelayKeepsOnlyTheShredsThatAreStillNeeded(t *testing.T) {
 	}
 }
 
+func TestAFlightIsChargedForTheShredsThatItHolds(t *testing.T) {
+	r, b := newRig(1, 0), newSample(0, 1_500_000, 3)
+	l := b.Layout()
+	r.push(b, l.DataStripes()/2, func(int) bool { return true })
+	if r.Settle(); r.bytes != l.Data*l.ShredSize {
+		t.Errorf("with half of its data it is charged %d bytes", r.bytes)
+	}
+	r.push(b, l.DataStripes()+10, func(stripe int) bool { return stripe >= l.DataStripes() })
+	if r.Settle(); r.bytes != (l.Data+10*l.StripeLen)*l.ShredSize {
+		t.Errorf("with ten stripes of parity it is charged %d bytes", r.bytes)
+	}
+}
+
 func TestAFlightThatHasEndedKeepsNoShredsInTheUplinkOrItself(t *testing.T) {
 	r, b := newRig(4, 1), newSample(0, 1_500_000, 3)
 	parity := weak.Make(&b.coded.Shred(b.Layout().Data)[0])
@@ -92,7 +105,7 @@ func TestARelayThatHasShedABlockStillRelaysItAndBearsWitness(t *testing.T) {
 	r.run(settle * 3 / 4)
 	f := r.flights[b.Ref()]
 	spent, seen := f.spent, f.report()
-	r.push(newSample(1, lingerBytes/3, 3), 1, func(int) bool { return true })
+	r.push(newSample(1, lingerBytes, 3), 1, func(int) bool { return true })
 	if f.room != 0 || f.parts.Verified() != 0 {
 		t.Fatal("the shreds were kept")
 	}

@@ -9,38 +9,53 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
-// Invariant: the push keeps a shred only through a flight that is charged for it, and the charges fit in
+// Invariant: the push keeps a shred only through a flight that is charged for it, and between turns the charges fit in
 // maxFlightBytes. That covers the runs in the uplink's queues, and whatever a timer still refers to.
 const (
-	maxFlights     = 1024
-	maxFlightBytes = 200 << 20 // four of the largest blocks at the default beta, and well inside a node of 1 GiB
+	maxFlights = 1024
+	// maxFlightBytes holds five blocks of 32 MiB as a relay gets them, or three as their producer has coded them.
+	maxFlightBytes = 256 << 20
 	// Above lingerBytes, flights with nothing left to do give up their shreds. A producer at its rate limit would
 	// otherwise fill maxFlightBytes on every node with shreds that nobody needs.
 	lingerBytes = 16 << 20
 )
 
-// charge makes room for all the shreds that a flight can come to hold.
+// charge makes room for a flight that begins to hold shreds.
 func (s *strategy) charge(f *flight) {
 	s.Settle()
-	f.room = f.layout.Total * f.layout.ShredSize
-	s.bytes += f.room
-	for s.bytes > lingerBytes {
-		i := slices.IndexFunc(s.order, func(other *flight) bool { return other != f && other.room > 0 && other.idle() })
-		if i < 0 {
-			break
-		}
-		if idle := s.order[i]; idle.own {
-			s.end(idle)
-		} else {
-			s.shed(idle) // a relay may yet be handed a stripe, or be asked as a witness
+	s.recharge(f)
+	s.makeRoom(f)
+}
+
+// recharge brings a flight's charge up to what it holds. A producer holds all of the parity, and others what they were sent.
+func (s *strategy) recharge(f *flight) {
+	held := max(1, f.parts.Bytes())
+	if f.own {
+		held = f.layout.Total * f.layout.ShredSize
+	}
+	if s.bytes, f.room = s.bytes+held-f.room, held; s.bytes > maxFlightBytes {
+		s.overflow.Within(0) // the caller may be working on any flight
+	}
+}
+
+// makeRoom sheds and ends flights until all fit. It spares the needy one, which may be nil.
+func (s *strategy) makeRoom(needy *flight) {
+	for i := 0; i < len(s.order) && s.bytes > lingerBytes; i++ {
+		switch f := s.order[i]; {
+		case f == needy || f.room == 0 || !f.idle():
+		case f.own:
+			s.end(f)
+			i--
+		default:
+			s.shed(f) // a relay may yet be handed a stripe, or be asked as a witness
 		}
 	}
-	if oldest := s.order[0]; len(s.order) > maxFlights && oldest.saved && oldest.idle() {
-		s.end(oldest) // with hundreds of blocks a second they linger for less long, and nothing is lost
+	if len(s.order) > maxFlights && s.order[0].saved && s.order[0].idle() {
+		s.end(s.order[0]) // with hundreds of blocks a second they linger for less long, and nothing is lost
 	}
 	for len(s.order) > maxFlights || s.bytes > maxFlightBytes {
 		s.Env.Count("drop_too_many_blocks")
-		s.end(s.victim(f))
+		s.end(s.victim(needy))
 	}
 }
 

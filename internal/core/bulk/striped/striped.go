@@ -41,7 +41,8 @@ type strategy struct {
 	order   []*flight // oldest first
 	// incoming has the flights whose blocks were not whole when Busy last looked.
 	incoming []*flight
-	bytes    int // the most that the flights can come to hold
+	bytes    int        // that the flights are charged
+	overflow *env.Timer // runs when shreds have taken those beyond their bound
 	// unfinished has the budgets of the flights that ended before their block was saved, oldest first.
 	unfinished []keptBudget
 	// staging is the one flight that may have shreds waiting for their check, or nil.
@@ -55,6 +56,7 @@ func New(p spread.Parts) spread.Strategy {
 	n.finder = known.NewFinder(p.Env, p.Pool, p.Hints)
 	s := &strategy{node: n, flights: map[block.Ref]*flight{}}
 	s.queue.timer = p.Env.NewTimer(s.reviewQueue)
+	s.overflow = p.Env.NewTimer(func() { s.makeRoom(nil) })
 	return s
 }
 
@@ -119,7 +121,9 @@ func (s *strategy) onShred(from *peer.Peer, m *wire.Shred) {
 func (s *strategy) Settle() {
 	if f := s.staging; f != nil {
 		s.staging = nil
-		f.parts.Check()
+		if f.parts.Check(); f.room > 0 {
+			s.recharge(f)
+		}
 	}
 }
 

@@ -136,11 +136,10 @@ func (m *Manifest) code(c *coder) {
 	if c.direction == reading {
 		m.Proof = new(Proof)
 	}
-	digest := func(c *coder, d *block.Digest) { c.fixed(d[:]) }
 	c.headerUpTo(&m.Proof.Header, block.Hint)
 	u16(c, &m.Proof.Stripe)
-	list(c, &m.Proof.Digests, digest)
-	list(c, &m.Proof.Path, digest)
+	c.digests(&m.Proof.Digests)
+	c.digests(&m.Proof.Path)
 	omissible(c, &m.Outline, optionalOutline)
 }
 

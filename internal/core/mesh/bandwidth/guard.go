@@ -58,6 +58,9 @@ func (g *guard) add(at env.Time, bytes, data int) (tripped bool) {
 		g.trainAt = at
 	}
 	with := func(rate float64, bytes int, memory time.Duration) float64 {
+		if silence == 0 { // as for all but the first datagram of a packet
+			return rate + float64(bytes)/memory.Seconds()
+		}
 		return rate*math.Exp(-silence.Seconds()/memory.Seconds()) + float64(bytes)/memory.Seconds()
 	}
 	g.came, g.mean, g.at = inflow{with(g.came.burst, bytes, burstTime), with(g.came.recent, data, time.Second)}, with(g.mean, data, longestBar), at

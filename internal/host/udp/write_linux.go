@@ -42,6 +42,7 @@ type sender struct {
 	vectors  [writeVectors]unix.Iovec
 	to       [writeSlots]sockaddr
 	options  [writeSlots]control
+	counts   [writeSlots]int // of datagrams
 
 	call     func(fd uintptr)
 	pending  []message
@@ -81,10 +82,10 @@ func (s *socket) Write(batch []wire.Datagram) {
 			break // closed
 		}
 		done := 0
-		for _, m := range w.pending[:w.accepted] {
-			done += int(m.header.Iovlen)
+		for _, count := range w.counts[:w.accepted] {
+			done += count
 		}
-		switch first := int(w.pending[0].header.Iovlen); {
+		switch first := w.counts[0]; {
 		case w.errno == 0:
 		case w.errno == unix.EAGAIN:
 			if !time.Now().Before(w.patience) {
@@ -136,13 +137,10 @@ func (w *sender) pack(batch []wire.Datagram, how plain) {
 		if w.segmenting && at >= how.singly && !w.refused[d.Addr.Addr()] {
 			n = runLength(batch[at:])
 		}
-		for i := at; i < at+n; i++ {
-			w.vectors[i].Base = unsafe.SliceData(batch[i].Bytes)
-			w.vectors[i].SetLen(len(batch[i].Bytes))
-		}
+		w.counts[slot] = n
 		h, options, length := &w.messages[slot].header, &w.options[slot], 0
 		*h = unix.Msghdr{Name: &w.to[slot][0], Namelen: w.to[slot].set(d.Addr), Iov: &w.vectors[at], Control: &options.bytes[0]}
-		h.SetIovlen(n)
+		h.SetIovlen(describe(w.vectors[at:], batch[at:at+n]))
 		if n > 1 {
 			length = options.putSegmentSize(length, len(d.Bytes))
 		}
@@ -153,6 +151,23 @@ func (w *sender) pack(batch []wire.Datagram, how plain) {
 		at += n
 	}
 	w.pending = w.messages[:slot]
+}
+
+// describe fills in vectors for the bytes of a run, and returns how many it took. Datagrams that follow each other
+// in memory share one, since the kernel copies a long piece faster than many short ones.
+func describe(vectors []unix.Iovec, run []wire.Datagram) (used int) {
+	var piece []byte
+	for i := range run {
+		b := run[i].Bytes
+		if len(b) > 0 && len(piece)+len(b) <= cap(piece) && &piece[:len(piece)+1][len(piece)] == &b[0] {
+			piece = piece[:len(piece)+len(b)]
+		} else {
+			piece, used = b, used+1
+		}
+		vectors[used-1].Base = unsafe.SliceData(piece)
+		vectors[used-1].SetLen(len(piece))
+	}
+	return used
 }
 
 // runLength counts the leading datagrams that can leave as one packet: they go from and to one address and

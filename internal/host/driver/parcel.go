@@ -1,0 +1,77 @@
+package driver
+
+import (
+	"github.com/larkcast/larkcast/internal/host/udp"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// sendPiece is how many datagrams are sealed before they go to the socket, so that they are still in the cache.
+const sendPiece = 96
+
+// parcel is what the core has sent, in order, in memory that is used again.
+type parcel struct {
+	entries   []entry
+	bytes     []byte         // of the entries that are sealed
+	messages  []wire.Message // of the others
+	datagrams int
+}
+
+// entry is a datagram, or a run if that has a Sealer.
+type entry struct {
+	wire.Datagram
+	run wire.Run
+}
+
+func (p *parcel) add(d wire.Datagram) {
+	p.datagrams += d.Count()
+	if d.Run == nil {
+		at := len(p.bytes)
+		p.bytes = append(p.bytes, d.Bytes...)
+		d.Bytes = p.bytes[at:] // with its capacity, by which the socket finds datagrams that adjoin
+		p.entries = append(p.entries, entry{Datagram: d})
+		return
+	}
+	run, at := *d.Run, len(p.messages)
+	p.messages = append(p.messages, run.Messages...)
+	run.Messages, d.Run = p.messages[at:], nil
+	p.entries = append(p.entries, entry{d, run})
+}
+
+func (p *parcel) reset() {
+	clear(p.entries) // so that blocks and outgrown arrays can be freed
+	clear(p.messages)
+	*p = parcel{entries: p.entries[:0], bytes: p.bytes[:0], messages: p.messages[:0]}
+}
+
+// packer is the memory in which one goroutine seals parcels.
+type packer struct {
+	list  []wire.Datagram
+	bytes []byte
+}
+
+// send seals a parcel's runs, writes all of it, and empties it.
+func (k *packer) send(p *parcel, socket udp.Socket) {
+	for rest := p.entries; len(rest) > 0; {
+		e := &rest[0]
+		if e.run.Sealer == nil {
+			k.list = append(k.list, e.Datagram)
+		}
+		for i, m := range e.run.Messages {
+			k.seal(e, e.run.Counter+uint32(i), m)
+		}
+		if rest = rest[1:]; len(rest) == 0 || len(k.bytes) >= sendPiece*wire.MaxDatagram && rest[0].Addr != e.Addr {
+			socket.Write(k.list)
+			clear(k.list)
+			k.list, k.bytes = k.list[:0], k.bytes[:0]
+		}
+	}
+	p.reset()
+}
+
+func (k *packer) seal(e *entry, counter uint32, m wire.Message) {
+	at := len(k.bytes)
+	k.bytes = e.run.Sealer.AppendSealed(k.bytes, counter, e.run.Lag, m)
+	k.list = append(k.list, wire.Datagram{
+		Addr: e.Addr, Local: e.Local, Size: len(k.bytes) - at, Bytes: k.bytes[at:], Tag: wire.Tag{Class: e.Tag.Class, Block: e.Tag.Block},
+	})
+}

@@ -52,20 +52,52 @@ type packer struct {
 // send seals a parcel's runs, writes all of it, and empties it.
 func (k *packer) send(p *parcel, socket udp.Socket) {
 	for rest := p.entries; len(rest) > 0; {
-		e := &rest[0]
-		if e.run.Sealer == nil {
-			k.list = append(k.list, e.Datagram)
+		n := 1
+		if rest[0].run.Sealer == nil {
+			k.list = append(k.list, rest[0].Datagram)
+		} else {
+			n = joined(rest)
+			k.sealJoined(rest[:n])
 		}
-		for i, m := range e.run.Messages {
-			k.seal(e, e.run.Counter+uint32(i), m)
-		}
-		if rest = rest[1:]; len(rest) == 0 || len(k.bytes) >= sendPiece*wire.MaxDatagram && rest[0].Addr != e.Addr {
+		if rest = rest[n:]; len(rest) == 0 || len(k.bytes) >= sendPiece*wire.MaxDatagram {
 			socket.Write(k.list)
 			clear(k.list)
 			k.list, k.bytes = k.list[:0], k.bytes[:0]
 		}
 	}
 	p.reset()
+}
+
+// joined counts the leading runs that have one Sealer and consecutive counters, as far as their shreds fill one packet.
+func joined(entries []entry) int {
+	first := &entries[0].run
+	n, datagrams := 1, len(first.Messages)
+	for ; n < len(entries); n++ {
+		next := &entries[n].run
+		if next.Sealer != first.Sealer || next.Counter != first.Counter+uint32(datagrams) {
+			break
+		}
+		if datagrams += len(next.Messages); datagrams-(n+1) > udp.MaxRun { // but for a manifest each
+			break
+		}
+	}
+	return n
+}
+
+// sealJoined seals the manifests of some runs first, and then the rest. The kernel takes only datagrams of one size as
+// one packet, so a manifest between two stripes costs a packet. The counters rise in the new order.
+func (k *packer) sealJoined(entries []entry) {
+	counter := entries[0].run.Counter
+	for _, manifests := range [...]bool{true, false} {
+		for i := range entries {
+			for _, m := range entries[i].run.Messages {
+				if _, is := m.(*wire.Manifest); is == manifests {
+					k.seal(&entries[i], counter, m)
+					counter++
+				}
+			}
+		}
+	}
 }
 
 func (k *packer) seal(e *entry, counter uint32, m wire.Message) {

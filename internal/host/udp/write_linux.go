@@ -15,8 +15,6 @@ const (
 	// writeSlots is how many packets one call can send, and writeVectors how many datagrams.
 	writeSlots   = 64
 	writeVectors = 512
-	// maxRun keeps a run within one IP packet's 64 KB and within the kernel's 64 segments.
-	maxRun = 48
 	// overflowMemory is how long datagrams leave one by one after the interface's queue refused any.
 	// A queue that takes a part of a run does not tell that it dropped the rest.
 	overflowMemory = 10 * time.Second
@@ -174,7 +172,7 @@ func describe(vectors []unix.Iovec, run []wire.Datagram) (used int) {
 // have one size, except that the last may be shorter.
 func runLength(batch []wire.Datagram) int {
 	size, n := len(batch[0].Bytes), 1
-	for n < min(len(batch), maxRun) && batch[n].Addr == batch[0].Addr && batch[n].Local == batch[0].Local &&
+	for n < min(len(batch), MaxRun) && batch[n].Addr == batch[0].Addr && batch[n].Local == batch[0].Local &&
 		len(batch[n-1].Bytes) == size &&
 		len(batch[n].Bytes) <= size && len(batch[n].Bytes) > 0 {
 		n++

@@ -75,7 +75,12 @@ func measure(binary string, size int) (r result, err error) {
 	if r, err = l.timed(ctx); err != nil {
 		return r, err
 	}
-	return r, errors.Join(profiling.Wait(), l.verify(ctx))
+	for role := range roles {
+		if *counters {
+			err = errors.Join(err, l.nodes[role].printCounters(ctx))
+		}
+	}
+	return r, errors.Join(err, profiling.Wait(), l.verify(ctx))
 }
 
 func (l *load) timed(ctx context.Context) (r result, err error) {

@@ -30,6 +30,7 @@ var (
 	mostMB   = flag.Float64("most-mb", 2000, "the timed part ends sooner if each node has had so much")
 	rounds   = flag.Int("rounds", 1, "runs of each binary")
 	profiles = flag.String("profiles", "", "a folder for CPU profiles of the timed part")
+	counters = flag.Bool("counters", false, "print each role's link, disk and counters after a run, to tell what limits the rate")
 	memory   = flag.String("memory", "/dev/shm", "where all leaves but one store, so that they do not share the measured disk")
 	cores    = map[role]*string{
 		producer: flag.String("producer-cores", "0-3", ""),

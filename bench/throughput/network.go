@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -154,6 +155,19 @@ func (n *node) usage() (cpu, peakMB float64, err error) {
 	}
 	kB, err := strconv.ParseFloat(string(peak[1]), 64)
 	return 1000 * (times.User + times.System), kB * 1024 / 1e6, err
+}
+
+// printCounters prints what the node has counted since its start, but for what is rare.
+func (n *node) printCounters(ctx context.Context) error {
+	s, err := n.Status(ctx)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(s.Drops, func(_ string, count uint64) bool { return count == 0 })
+	maps.DeleteFunc(s.Events, func(name string, count uint64) bool { return count < 100 && !strings.HasSuffix(name, "_cuts") })
+	fmt.Printf("%v: up %.0f down %.0f Mbit, sent %.2f of saved, write %.0f ms, lag %.0f ms, %v %v\n", n.role, s.Traffic.UpMbit, s.Traffic.DownMbit,
+		float64(s.Traffic.SentBytes["live"])/float64(s.Disk.SavedBytes), 1000*s.Disk.WriteSeconds, 1000*s.LagSeconds, s.Drops, s.Events)
+	return nil
 }
 
 // profile writes the node's CPU profile of the next while to a file.

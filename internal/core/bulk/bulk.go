@@ -87,6 +87,8 @@ type Config struct {
 
 // Mover is one node's side of the push and the pull.
 type Mover struct {
+	refs block.RefCache // of the manifests that leave
+
 	// Window tells the owner when to hold its own bodies back.
 	Window *window.Window
 

@@ -53,7 +53,7 @@ func (b *Mover) Stamp(m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Manifest:
 		stamped := *m
-		stamped.Stamp = b.meter.Stamp(b.publishedAt(m.Proof.Header.Ref()))
+		stamped.Stamp = b.meter.Stamp(b.publishedAt(b.refs.Of(&m.Proof.Header)))
 		return &stamped
 	case *wire.Have:
 		stamped := *m

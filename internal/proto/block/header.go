@@ -93,6 +93,20 @@ func (h *Header) LongRef() (ref Ref, tail uint64) {
 	return Ref(binary.BigEndian.Uint64(sum[:])), binary.BigEndian.Uint64(sum[8:])
 }
 
+// RefCache remembers the Ref of one header, which each of a block's manifests repeats. The zero value is ready.
+type RefCache struct {
+	header Header
+	ref    Ref
+}
+
+// Of returns h.Ref().
+func (c *RefCache) Of(h *Header) Ref {
+	if c.ref == 0 || c.header != *h {
+		c.header, c.ref = *h, h.Ref()
+	}
+	return c.ref
+}
+
 // Lineage stands for the bodies of this block and all before it. It leaves out how they were signed,
 // so a history that is published again has its old lineage, whatever its labels, redundancy or Replaces flags.
 func (h *Header) Lineage() Ref {

@@ -47,6 +47,7 @@ type strategy struct {
 	unfinished []keptBudget
 	// staging is the one flight that may have shreds waiting for their check, or nil.
 	staging *flight
+	refs    block.RefCache
 }
 
 // New is the spread.Maker of striped Kadcast.

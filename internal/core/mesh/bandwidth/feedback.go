@@ -32,6 +32,9 @@ type witness struct {
 }
 
 func faded(after time.Duration) float64 {
+	if after == 0 { // as for all but the first datagram of a packet
+		return 1
+	}
 	return math.Exp2(-after.Seconds() / witnessHalfLife.Seconds())
 }
 

@@ -24,17 +24,44 @@ func (n *node) longestRoundTrip() (longest time.Duration) {
 	return longest
 }
 
-// dealReserve hands off stripes while the delegates keep up. It stops at the spare ones, unless a member has reported losses.
+// dealReserve follows the start of a flight, and each ack. It hands off stripes while the delegates keep up, the oldest block's
+// first. All blocks share one window, since they share the delegates' sockets. One whose acks have stopped counts no longer.
 func (f *flight) dealReserve() {
-	if len(f.reserve) == 0 {
+	now := f.Env.Now()
+	if f.dealt = now; len(f.reserve) > 0 && !slices.Contains(f.dealing, f) {
+		f.dealing = append(f.dealing, f)
+	}
+	f.dealing = slices.DeleteFunc(f.dealing, func(o *flight) bool {
+		return o.over || now-o.dealt > topUpHorizon || o != f && o.unacked == 0 && !o.hasToDeal()
+	})
+	if len(f.dealing) == 0 {
 		return
 	}
 	up, _ := f.Uplink.Rates()
-	window, usual := int(2*maxBurst+up*f.longestRoundTrip().Seconds()), advice{push: widePush}.stripes(f.layout)
-	lossy := slices.ContainsFunc(f.neighbours(), func(p *peer.Peer) bool { return f.advisor.of(p).stripes(f.layout) > usual })
-	for len(f.reserve) > 0 && f.unacked < window && (lossy || !f.spare(f.reserve[0].duty)) {
-		f.dealNext()
+	room := int(2*maxBurst + up*f.longestRoundTrip().Seconds())
+	for _, o := range f.dealing {
+		room -= o.unacked
 	}
+	for _, o := range f.dealing {
+		for room > 0 && o.hasToDeal() {
+			before := o.unacked
+			o.dealNext()
+			room, o.dealt = room-(o.unacked-before), now
+		}
+		if o.unacked == 0 && o.hasToDeal() { // its turn has not come, so it is not late
+			o.active, o.dealt = max(o.active, now), now
+		}
+	}
+}
+
+// hasToDeal reports whether the reserve's next stripe is wanted. A spare one is not, unless a member has reported losses.
+func (f *flight) hasToDeal() bool {
+	if len(f.reserve) == 0 {
+		return false
+	}
+	usual := advice{push: widePush}.stripes(f.layout)
+	lossy := func(p *peer.Peer) bool { return f.advisor.of(p).stripes(f.layout) > usual }
+	return !f.spare(f.reserve[0].duty) || slices.ContainsFunc(f.neighbours(), lossy)
 }
 
 func (f *flight) dealNext() {

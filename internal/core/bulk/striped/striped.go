@@ -30,6 +30,8 @@ type node struct {
 	intake  downlinkLoad
 	queue   queue
 	started env.Time
+	// dealing has this node's own flights that use the window of handoffs or wait for it, oldest first.
+	dealing []*flight
 	// forgotten has each producer's highest number whose budget has left the record of unfinished flights.
 	forgotten map[ident.Key]uint64
 }

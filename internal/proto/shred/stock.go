@@ -22,6 +22,9 @@ const (
 // Stock keeps the memory that blocks have given back, for the next ones. Fresh memory has to be faulted in or
 // cleared, and brings on the collector, just when a block arrives. The zero value is ready. It is for one goroutine.
 type Stock struct {
+	// Later, if set, puts off the return of memory until the host has sealed the shreds that it was given.
+	Later func(giveBack func())
+
 	bodies, sides [][]byte
 	large         weak.Pointer[[]byte]
 }
@@ -29,6 +32,14 @@ type Stock struct {
 // NewBuffer returns an empty Buffer. It takes the memory for the body at the first shred.
 func (s *Stock) NewBuffer(h *block.Header) Buffer {
 	return &buffer{header: h, layout: h.Layout(), stock: s}
+}
+
+func (s *Stock) later(giveBack func()) {
+	if s.Later == nil {
+		giveBack()
+		return
+	}
+	s.Later(giveBack)
 }
 
 func fits(size int, body []byte) bool { return size <= cap(body) && cap(body) <= size+2*size/headroom }

@@ -7,7 +7,10 @@ import (
 
 // Reusing returns s with buffers that take over the memory of recycled ones. Its buffers are for one goroutine, and for
 // a node whose socket and disk copy the bytes that they are given. A simulation passes them by reference, and cannot use it.
-func Reusing(s Suite) Suite { return &reusing{Suite: s} }
+// later is that of shred.Stock.
+func Reusing(s Suite, later func(giveBack func())) Suite {
+	return &reusing{Suite: s, stock: shred.Stock{Later: later}}
+}
 
 type reusing struct {
 	Suite

@@ -1,0 +1,114 @@
+package driver
+
+import (
+	"runtime"
+
+	"github.com/larkcast/larkcast/internal/host/udp"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+const (
+	// A parcel is full with fullParcel datagrams once the next is for another peer, or else with maxOutgoing.
+	// Sending them takes many times as long as waking the sender.
+	fullParcel, maxOutgoing = 128, 256
+	// maxParcels is how many the sender may have before the owner waits. No priority applies among them.
+	maxParcels = 8
+)
+
+// outbox takes what the core sends to the socket, in order. The owner seals and writes a turn's few datagrams itself, so a
+// quiet node wakes nobody. A full parcel goes to the sender, if there is a processor for it, and so does all that follows
+// until the sender has caught up. Only the owner calls the methods.
+type outbox struct {
+	socket udp.Socket
+	next   *parcel
+	packer packer
+
+	queue, sent chan *parcel // to the sender and back; nil until it starts
+	spare       []*parcel
+	// handed and back count the parcels that have left the owner's hands, and those of them that are known to be sealed.
+	handed, back uint64
+	waiting      []afterSealing // oldest first
+}
+
+// afterSealing is a call that waits until so many parcels are back.
+type afterSealing struct {
+	parcels uint64
+	call    func()
+}
+
+// full reports whether the parcel should leave before d is added.
+func (o *outbox) full(d *wire.Datagram) bool {
+	p := o.next
+	return p.datagrams >= fullParcel && p.entries[len(p.entries)-1].Addr != d.Addr
+}
+
+// flush sends what has been added, or hands it over.
+func (o *outbox) flush() {
+	for len(o.sent) > 0 {
+		o.takeBack()
+	}
+	switch {
+	case o.next.datagrams == 0:
+	case o.handed > o.back || o.next.datagrams >= fullParcel && runtime.GOMAXPROCS(0) > 1:
+		o.handOver()
+	default:
+		o.packer.send(o.next, o.socket)
+		o.handed, o.back = o.handed+1, o.back+1
+	}
+	for len(o.waiting) > 0 && o.waiting[0].parcels <= o.back {
+		call := o.waiting[0].call
+		o.waiting[0], o.waiting = afterSealing{}, o.waiting[1:]
+		call()
+	}
+}
+
+func (o *outbox) handOver() {
+	if o.queue == nil {
+		o.queue, o.sent = make(chan *parcel, maxParcels), make(chan *parcel, maxParcels)
+		go send(o.queue, o.sent, o.socket)
+	}
+	if o.handed-o.back == maxParcels {
+		o.takeBack()
+	}
+	o.queue <- o.next
+	o.handed++
+	if last := len(o.spare) - 1; last >= 0 {
+		o.next, o.spare = o.spare[last], o.spare[:last]
+	} else {
+		o.next = new(parcel)
+	}
+}
+
+func (o *outbox) takeBack() {
+	o.spare = append(o.spare, <-o.sent)
+	o.back++
+}
+
+// send is the sender's loop.
+func send(queue <-chan *parcel, sent chan<- *parcel, socket udp.Socket) {
+	var k packer
+	for p := range queue {
+		k.send(p, socket)
+		sent <- p
+	}
+}
+
+// after makes a call once all that has been added so far is sealed: at once, or in a later flush.
+func (o *outbox) after(call func()) {
+	parcels := o.handed + uint64(min(1, o.next.datagrams))
+	if parcels == o.back {
+		call()
+		return
+	}
+	o.waiting = append(o.waiting, afterSealing{parcels, call})
+}
+
+// close waits for the sender, and ends it.
+func (o *outbox) close() {
+	for o.handed > o.back {
+		o.takeBack()
+	}
+	if o.queue != nil {
+		close(o.queue)
+	}
+}

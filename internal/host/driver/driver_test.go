@@ -42,6 +42,8 @@ type rig struct {
 
 func (r *rig) Receive(d wire.Datagram) { r.events = append(r.events, string(d.Bytes)) }
 
+func (r *rig) OpenAhead([]wire.Datagram, []wire.Opened) {}
+
 func (r *rig) Pump() {}
 
 func (r *rig) Flush() env.Time {

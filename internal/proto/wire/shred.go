@@ -37,6 +37,13 @@ func (m *Shred) readFull(b []byte) bool {
 	return true
 }
 
+// FullShredData returns the data of a payload that is one Shred of the greatest length, or else nil.
+func FullShredData(payload []byte) []byte {
+	var s Shred
+	s.readFull(payload)
+	return s.Data
+}
+
 // digests codes a list of them, and measures one without a walk.
 func (c *coder) digests(all *[]block.Digest) {
 	if c.direction != measuring {

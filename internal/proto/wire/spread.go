@@ -66,6 +66,8 @@ type Shred struct {
 	Block block.Ref
 	Index uint16
 	Data  []byte
+	// Digest is that of Data if this node has worked it out, or else zero. It does not travel.
+	Digest block.Digest
 }
 
 // Ack acknowledges a stripe that was handed over with a subtree.
@@ -144,6 +146,9 @@ func (m *Manifest) code(c *coder) {
 }
 
 func (m *Shred) code(c *coder) {
+	if c.direction == reading {
+		m.Digest = block.Digest{}
+	}
 	u64(c, &m.Block)
 	u16(c, &m.Index)
 	c.bytes(&m.Data)

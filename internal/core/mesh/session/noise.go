@@ -161,6 +161,9 @@ func (c *noiseCipher) Seal(h Header, m wire.Message, buf []byte) wire.Datagram {
 }
 
 func (c *noiseCipher) Open(h Header, d wire.Datagram) (*wire.Contents, error) {
+	if d.Opened != nil {
+		return c.unpackOpened(d.Opened)
+	}
 	plain, err := c.in.Open(c.scratch.plain[:0], c.scratch.nonceFor(h.Counter), d.Bytes[headerSize:], d.Bytes[:headerSize])
 	if err != nil {
 		return nil, err

@@ -1,0 +1,34 @@
+package driver
+
+import (
+	"runtime"
+
+	"github.com/larkcast/larkcast/internal/proto/parallel"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+const (
+	// A read of leastShared bytes is opened by up to maxOpeners goroutines, of which the owner is one. Less is not worth waking them.
+	leastShared, maxOpeners = 192 << 10, 3
+	// openPart is how many datagrams one of them takes at a time.
+	openPart = 32
+)
+
+// openAhead shares the opening and hashing of a large read among the processors. The owner waits for the others, so they
+// can read the core's keys without a lock.
+func (d *Driver) openAhead(core Core, batch []wire.Datagram, bytes int) {
+	if bytes < leastShared {
+		return
+	}
+	openers := min(maxOpeners, runtime.GOMAXPROCS(0))
+	if openers == 1 {
+		return
+	}
+	if len(d.opened) < len(batch) {
+		d.opened = make([]wire.Opened, len(batch)+len(batch)/2)
+	}
+	parallel.Each(openers, (len(batch)+openPart-1)/openPart, func(_, part int) {
+		first, end := part*openPart, min((part+1)*openPart, len(batch))
+		core.OpenAhead(batch[first:end], d.opened[first:end])
+	})
+}

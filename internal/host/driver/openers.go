@@ -3,6 +3,7 @@ package driver
 import (
 	"runtime"
 
+	"github.com/larkcast/larkcast/internal/host/processors"
 	"github.com/larkcast/larkcast/internal/proto/parallel"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -28,6 +29,7 @@ func (d *Driver) openAhead(core Core, batch []wire.Datagram, bytes int) {
 		d.opened = make([]wire.Opened, len(batch)+len(batch)/2)
 	}
 	parallel.Each(openers, (len(batch)+openPart-1)/openPart, func(_, part int) {
+		processors.Hurry()
 		first, end := part*openPart, min((part+1)*openPart, len(batch))
 		core.OpenAhead(batch[first:end], d.opened[first:end])
 	})

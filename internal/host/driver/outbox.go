@@ -3,6 +3,7 @@ package driver
 import (
 	"runtime"
 
+	"github.com/larkcast/larkcast/internal/host/processors"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -88,6 +89,7 @@ func (o *outbox) takeBack() {
 func send(queue <-chan *parcel, sent chan<- *parcel, socket udp.Socket) {
 	var k packer
 	for p := range queue {
+		processors.Hurry()
 		k.send(p, socket)
 		sent <- p
 	}

@@ -42,7 +42,10 @@ func expect(t *testing.T, blocks *larkcast.BlockStream, seq uint64, body []byte)
 func TestBlocksOfEverySizeReachEveryNodeInOrder(t *testing.T) {
 	t.Parallel()
 	nodetest.Virtual(t, func(t *testing.T) {
-		members := nodetest.Running(t, 3)
+		net := nodetest.New(t, 3)
+		net.Network.MaxBlockBytes = larkcast.MaxBlockSize
+		net.Write()
+		members := net.StartAll()
 		bodies := [][]byte{{7}, nodetest.Random(1_500_000), nodetest.Random(1000), nodetest.Random(larkcast.MaxBlockSize)}
 		for _, body := range bodies {
 			members[1].MustPublish(body)

@@ -187,6 +187,9 @@ func translate(err error) error {
 	if wrong, ok := errors.AsType[*chain.SequenceError](err); ok {
 		return errorOf(ErrSequence, "%w: %w", wrong.Unwrap(), &SequenceError{wrong.Given, wrong.Next})
 	}
+	if _, ok := errors.AsType[*chain.TooLargeError](err); ok {
+		return explained{err, ErrTooLarge}
+	}
 	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && !errors.Is(err, ErrSigner) {
 		return explained{err, ErrDiskFull}
 	}

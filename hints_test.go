@@ -135,7 +135,7 @@ func TestOnlyUnsealedHintsCostTheirKeyRate(t *testing.T) {
 		net := nodetest.New(t, 2)
 		net.Network.Limits.BlockBytesPerSecond = 1000 // so the burst is one largest block
 		net.Write()
-		nodes, body := net.StartAll(), nodetest.Random(larkcast.MaxBlockSize)
+		nodes, body := net.StartAll(), nodetest.Random(larkcast.DefaultMaxBlockSize)
 		const part = 1 << 20
 		w := begun(t, nodes[0], larkcast.Draft{}, body[:part])
 		awaitCount(t, nodes[1], "hints_received", 1)

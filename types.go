@@ -10,8 +10,11 @@ import (
 
 // The limits of size, in bytes. Neither a block nor a vote may be empty.
 const (
-	MaxBlockSize = block.MaxSize
-	MaxVoteSize  = wire.MaxVoteSize
+	// MaxBlockSize is the largest block of any network. A node signs none above the network file's max_block_bytes,
+	// which is DefaultMaxBlockSize unless it is given.
+	MaxBlockSize, DefaultMaxBlockSize = block.MaxSize, network.DefaultMaxBlockBytes
+
+	MaxVoteSize = wire.MaxVoteSize
 )
 
 // Key is the 32-byte Ed25519 public key of a node, a producer or a voter. Its String and MarshalText

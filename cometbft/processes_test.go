@@ -143,9 +143,9 @@ func TestWhatIsTooLargeToBroadcastComesByCatchUp(t *testing.T) {
 	for _, n := range c.nodes {
 		n.Comet.Consensus.TimeoutPropose = time.Minute
 	}
-	c.nodes[1].Fill = larkcast.MaxBlockSize + 1
+	c.nodes[1].Fill = larkcast.DefaultMaxBlockSize + 1
 	c.start(0, 1, 2, 3)
-	if commit := c.await(0, 1, func(commit testnet.Commit) bool { return commit.Bytes > larkcast.MaxBlockSize }); commit.Stats.CatchUpParts == 0 {
+	if commit := c.await(0, 1, func(commit testnet.Commit) bool { return commit.Bytes > larkcast.DefaultMaxBlockSize }); commit.Stats.CatchUpParts == 0 {
 		t.Errorf("no part was asked for: %+v", commit)
 	}
 }

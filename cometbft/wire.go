@@ -95,11 +95,11 @@ func decodeProposal(at turn, body []byte) (*types.Proposal, *types.PartSet, erro
 }
 
 // shareParts is how many of CometBFT's parts go into a share. It leaves room for their proofs.
-const shareParts = int(larkcast.MaxBlockSize / (types.BlockPartSizeBytes + 1<<10))
+const shareParts = int(larkcast.DefaultMaxBlockSize / (types.BlockPartSizeBytes + 1<<10))
 
 // bodiesOf returns a proposal as one body, or else as shares that each fit a block: some parts with their proofs, and then the signed proposal.
 var bodiesOf = func(p *types.Proposal, parts *types.PartSet) (bodies [][]byte, err error) {
-	if whole, err := encodeProposal(p, parts); len(whole) <= larkcast.MaxBlockSize {
+	if whole, err := encodeProposal(p, parts); len(whole) <= larkcast.DefaultMaxBlockSize {
 		return [][]byte{whole}, err
 	}
 	for first, total := 0, int(parts.Total()); first < total; first += shareParts {

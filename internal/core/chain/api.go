@@ -23,6 +23,7 @@ type (
 	Progress      = publish.Progress
 	LostError     = publish.LostError
 	SequenceError = publish.SequenceError
+	TooLargeError = publish.TooLargeError
 	Reason        = readiness.Reason
 	Standing      = history.Standing
 	Limit         = limits.Limit

@@ -11,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -61,7 +62,7 @@ func TestARelayHoldsUnsealedHintsToTheirKeysRate(t *testing.T) {
 			taken += block.MaxHint
 		}
 	}
-	if burst := block.MaxSize * limits.LiveBurst.Seconds() / limits.OwnBurst.Seconds(); taken < block.MaxSize || taken > burst {
+	if burst := network.DefaultMaxBlockBytes * limits.LiveBurst.Seconds() / limits.OwnBurst.Seconds(); taken < network.DefaultMaxBlockBytes || taken > burst {
 		t.Errorf("%.0f bytes were taken, with a burst of %.0f", taken, burst)
 	}
 	if got := n.bulk.Admit(w.signHint(2, 1, 0, 3)); got != spread.Wanted {
@@ -82,7 +83,7 @@ func TestAProducerHoldsItsAbandonedDraftsToItsRate(t *testing.T) {
 	n.start()
 	n.pusher.Strategy = hinting{}
 	w.ready(n)
-	burst := block.MaxSize / len(body)
+	burst := network.DefaultMaxBlockBytes / len(body)
 	for round := range burst + 2 {
 		n.turn(func() {
 			b, err := n.Begin(chain.Opening{Producer: ident.KeyOf(keyOf(0)), Label: strconv.Itoa(round), Written: func() []byte { return body }})
@@ -182,7 +183,7 @@ func TestStreamedRetriesGetTheirKeysRate(t *testing.T) {
 	n.start()
 	w.ready(n)
 	n.pusher.Strategy = takesHints{}
-	n.publish(block.MaxSize) // the burst
+	n.publish(network.DefaultMaxBlockBytes) // the burst
 	for end := w.clock.Now() + 20*time.Second; w.clock.Now() < end; w.run(time.Second) {
 		built := &chain.Built{Hash: crypto.Sum(body)}
 		n.turn(func() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/network"
 )
 
 // hintBurst is how far ahead of its rate other nodes let a key be.
@@ -66,7 +67,7 @@ func (c *checker) checkHintRate(n *node, wasted []record.Hint) {
 	}
 	slices.SortStableFunc(sent, func(a, b record.Hint) int { return cmp.Compare(a.At, b.At) })
 	rate := c.plan.Network().Limits.BlockBytesPerSecond
-	most := max(rate*hintBurst.Seconds(), 2.5*block.MaxSize)
+	most := max(rate*hintBurst.Seconds(), 2.5*network.DefaultMaxBlockBytes)
 	ahead, then := 0.0, sent[0].At
 	for _, h := range sent {
 		ahead, then = max(0, ahead-rate*(h.At-then).Seconds())+float64(h.Size), h.At

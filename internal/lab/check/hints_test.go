@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -31,9 +32,9 @@ func TestHintsCountAsTheirBlocksUpload(t *testing.T) {
 	abandon := func(hints int, every time.Duration) func(*world) {
 		return func(w *world) {
 			w.plan.Limits = w.plan.Network().Limits
-			w.plan.Limits.BlockBytesPerSecond = block.MaxSize
+			w.plan.Limits.BlockBytesPerSecond = network.DefaultMaxBlockBytes
 			for i := range hints {
-				h := record.Hint{At: 20*sec + time.Duration(i)*every, Ref: block.Ref(1 + i), Seq: 5, Size: block.MaxSize}
+				h := record.Hint{At: 20*sec + time.Duration(i)*every, Ref: block.Ref(1 + i), Seq: 5, Size: network.DefaultMaxBlockBytes}
 				w.nodes[producer].Hints = append(w.nodes[producer].Hints, h)
 			}
 		}

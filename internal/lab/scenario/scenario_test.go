@@ -99,7 +99,7 @@ func TestMistakesNameTheirKey(t *testing.T) {
 		"drain = 10":                      `"drain"`,
 		"beta = 0":                        "beta: must be",
 		"[blocks]\nsize = [9, 3]":         "blocks.size",
-		"[blocks]\nsize = 17000000":       "blocks.size",
+		"[blocks]\nsize = 34000000":       "blocks.size",
 		"[blocks]\nsize = '1 MB'":         "blocks.size",
 		"[blocks]\nskew = nan":            "blocks.skew",
 		"[blocks]\nproducer_link = 'wan'": `blocks.producer_link: "wan" is not one of ["lan"]`,

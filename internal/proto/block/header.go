@@ -9,8 +9,8 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
-// MaxSize is the largest block, in bytes. The smallest is one byte.
-const MaxSize = 16 << 20
+// MaxSize is the largest block that a node takes, in bytes. The smallest is one byte.
+const MaxSize = 32 << 20
 
 // LeastCounted is the size that a smaller block counts as in the bounds on upload.
 const LeastCounted = 64_000

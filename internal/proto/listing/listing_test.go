@@ -42,7 +42,7 @@ func parsed(t testing.TB, spans []Span) *List {
 }
 
 func TestAListComesBackFromItsLastPieces(t *testing.T) {
-	for _, c := range []struct{ size, length int }{{20_000, 400}, {1_500_000, 400}, {block.MaxSize, 128}, {block.MaxSize, 1 << 20}} {
+	for _, c := range []struct{ size, length int }{{20_000, 400}, {1_500_000, 400}, {block.MaxSize, block.MaxSize / MaxSpans}, {block.MaxSize, 1 << 20}} {
 		spans, hash := evenSpans(c.size, c.length), ident.Hash{1}
 		spans[1].Hint = true
 		coded := Encode(block.LayoutOf(c.size, 3), hash, spans)

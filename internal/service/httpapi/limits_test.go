@@ -21,7 +21,10 @@ import (
 
 // limited serves a ready node as the daemon does, and returns a way to begin raw requests.
 func limited(t *testing.T) (*nodetest.Member, func(head string) net.Conn) {
-	m := nodetest.Running(t, 1)[0]
+	network := nodetest.New(t, 1)
+	network.Network.MaxBlockBytes = larkcast.MaxBlockSize
+	network.Write()
+	m := network.StartAll()[0]
 	return m, serve(t, m)
 }
 

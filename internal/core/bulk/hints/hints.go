@@ -30,7 +30,7 @@ const (
 	// soughtFor is how long a hint is collected if no block waits for it. Its pull must not keep a full link from earlier blocks.
 	soughtFor = 2 * comingFor
 	// maxBytes holds four of the largest blocks. A hint whose bytes have gone counts as headerBytes.
-	maxBytes, headerBytes = 64 << 20, 16 << 10
+	maxBytes, headerBytes = 4 * block.MaxSize, 16 << 10
 )
 
 // Hint is one hint, on its way or whole.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
-	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
 
@@ -37,9 +36,10 @@ func (a Allowance) minus(b Allowance) Allowance {
 	return Allowance{a.blocks - b.blocks, a.bytes - b.bytes}
 }
 
-// within reports whether the allowance is at most a burst ahead. OwnBurst always fits the largest block.
-func (a Allowance) within(now env.Time, limits network.Limits, burst time.Duration) bool {
-	largest := Price(block.MaxSize, limits)
+// within reports whether the allowance, which has just paid a price, is at most a burst ahead. OwnBurst always fits
+// that price, and a block of the default's largest size. So nodes agree on it whatever their files' max_block_bytes.
+func (a Allowance) within(now env.Time, paid Allowance, limits network.Limits, burst time.Duration) bool {
+	largest := Price(network.DefaultMaxBlockBytes, limits).AtLeast(paid)
 	fits := func(used, least env.Time) bool {
 		return float64(used-now) <= float64(max(OwnBurst, least))*float64(burst)/float64(OwnBurst)
 	}
@@ -48,8 +48,12 @@ func (a Allowance) within(now env.Time, limits network.Limits, burst time.Durati
 
 // After returns the allowance after one more block, and whether there was enough. It saves nothing up.
 func (a Allowance) After(now env.Time, size uint32, limits network.Limits, burst time.Duration) (Allowance, bool) {
-	a = a.since(now).plus(Price(size, limits))
-	return a, a.within(now, limits, burst)
+	return a.pay(now, Price(size, limits), limits, burst)
+}
+
+func (a Allowance) pay(now env.Time, price Allowance, limits network.Limits, burst time.Duration) (Allowance, bool) {
+	a = a.since(now).plus(price)
+	return a, a.within(now, price, limits, burst)
 }
 
 // Before undoes After.

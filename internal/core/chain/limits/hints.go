@@ -17,8 +17,7 @@ func priceOfHints(bytes int, limits network.Limits) Allowance {
 
 // AfterBytes is After for bytes that are no block.
 func (a Allowance) AfterBytes(now env.Time, bytes int, limits network.Limits, burst time.Duration) (Allowance, bool) {
-	a = a.since(now).plus(priceOfHints(bytes, limits))
-	return a, a.within(now, limits, burst)
+	return a.pay(now, priceOfHints(bytes, limits), limits, burst)
 }
 
 // BeforeBytes undoes AfterBytes.

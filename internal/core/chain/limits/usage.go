@@ -99,7 +99,7 @@ func (lm *Limiter) chargeSaved(u *Usage, price Allowance) (fits, usesBurst bool)
 	oldest := missed.plus(lm.oldestAllowance())
 	u.saved = u.saved.since(lm.node.Started).AtLeast(oldest).plus(price)
 	used := u.saved.minus(missed)
-	return used.within(now, lm.node.Network.Limits, LiveBurst), !used.within(now, lm.node.Network.Limits, 0)
+	return used.within(now, price, lm.node.Network.Limits, LiveBurst), !used.within(now, price, lm.node.Network.Limits, 0)
 }
 
 // oldestAllowance is where the most that there can be to catch up begins.

@@ -128,7 +128,7 @@ func (ks *Keys) expectedSeq(b *Building, behind int) uint64 {
 
 // sendHint pushes the next bytes of a body, if there are enough and the links and the key's rate have room.
 func (ks *Keys) sendHint(b *Building, body []byte, behind int) {
-	p, n, size := b.key, ks.node, min(len(body)-b.cut, block.MaxHint)
+	p, n, size := b.key, ks.node, min(min(len(body), ks.node.Network.MaxBlockBytes)-b.cut, block.MaxHint)
 	if size < block.MinHint || b.refused || p.NoHints || p.overRate || p.hinting == maxHinting || n.Network.Beta == 1 {
 		return
 	}

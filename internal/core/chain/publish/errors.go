@@ -21,6 +21,13 @@ var (
 	ErrRate        = errors.New("over the network's rate limit for one producer")
 )
 
+// TooLargeError refuses to sign a block of more than the network's max_block_bytes.
+type TooLargeError struct{ Limit int }
+
+func (e *TooLargeError) Error() string {
+	return fmt.Sprintf("a block holds at most %d bytes, which is the network file's max_block_bytes", e.Limit)
+}
+
 // ErrExpired ends the wait for a block that this node has saved.
 var ErrExpired = errors.New("the block cannot be confirmed: its number has left retention at the peers")
 

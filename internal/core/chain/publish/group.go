@@ -38,7 +38,7 @@ func (ks *Keys) group(p *publisher) []*draft {
 		}
 		// One with the same content may be a retry, which only the outcome of the earlier one can tell.
 		same := func(earlier *draft) bool { return earlier.hash == d.hash && earlier.Label == d.Label }
-		fits := within && bytes+len(d.Body) <= groupBytes && len(p.pending)+n < maxPending && !ks.linksBusy(bytes)
+		fits := within && bytes+len(d.Body) <= groupBytes && len(d.Body) <= ks.node.Network.MaxBlockBytes && len(p.pending)+n < maxPending && !ks.linksBusy(bytes)
 		if n > 0 && (p.InMemory() == nil || d.state != coded || d.Replace || !fits || slices.ContainsFunc(p.drafts[:n], same)) {
 			break
 		}

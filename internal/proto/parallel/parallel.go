@@ -12,7 +12,7 @@ const (
 	// share is the fewest bytes that are worth waking a thread for.
 	share = 256 << 10
 	// maxWorkers bounds the working memory of one job.
-	maxWorkers = 4
+	maxWorkers = 8
 )
 
 // Workers returns how many goroutines should share the work on so many bytes.

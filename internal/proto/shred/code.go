@@ -9,7 +9,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/parallel"
-	"github.com/larkcast/larkcast/internal/proto/shred/gfni"
+	"github.com/larkcast/larkcast/internal/proto/shred/fft"
 )
 
 // Coded is a block cut into shreds, with the Merkle tree over them.
@@ -44,8 +44,8 @@ func addParity(l block.Layout, shreds [][]byte) {
 			shreds[i][0] = 0
 		}
 	})
-	if gfni.Suits(l.Data, l.Total, l.ShredSize) {
-		gfni.Encode(shreds, l.Data)
+	if fft.Suits(l.Data, l.Total, l.ShredSize) {
+		fft.Encode(shreds, l.Data)
 		return
 	}
 	if err := coderFor(l).Encode(shreds); err != nil {
@@ -84,8 +84,8 @@ func solve(l block.Layout, shreds [][]byte, width int) bool {
 	switch {
 	case !slices.ContainsFunc(shreds[:l.Data], func(s []byte) bool { return len(s) == 0 }):
 		return true
-	case gfni.Suits(l.Data, l.Total, width):
-		return gfni.Decode(shreds, l.Data, width)
+	case fft.Suits(l.Data, l.Total, width):
+		return fft.Decode(shreds, l.Data, width)
 	}
 	return l.Total > l.Data && coderFor(l).ReconstructData(shreds) == nil
 }

@@ -1,4 +1,4 @@
-package gfni
+package fft
 
 import (
 	"math/bits"
@@ -6,7 +6,7 @@ import (
 )
 
 // symbol is an element of GF(2^16), built as GF(2^8)[u]/(u² + u + alpha). The low byte is the constant term.
-type symbol uint16
+type symbol = uint16
 
 const (
 	bytePolynomial = 0x11d
@@ -19,9 +19,15 @@ const (
 // cantorBasis spans GF(2^8). Followed by u times itself, it spans the points at which the code is evaluated.
 var cantorBasis = [8]symbol{0x01, 0xd7, 0x4e, 0x0a, 0xc5, 0x48, 0x09, 0xfa}
 
-// factor multiplies by one symbol. Entry 2*in+out is the bit matrix, in the form that GF2P8AFFINEQB takes, by which
-// byte in of the other symbol adds to byte out of the product.
-type factor = [4]uint64
+// The assembly multiplies by a symbol with the sum of two entries of one of these tables: that of its low byte, in the
+// first half, and that of its high byte. theField fills them.
+var (
+	// Part 2*in+out of an entry is the bit matrix, in the form that GF2P8AFFINEQB takes, by which
+	// byte in of the other symbol adds to byte out of the product.
+	matrices [2][256][4]uint64
+	// Part 2*in+out of an entry is what each value of nibble in of the other symbol adds to byte out of the product.
+	nibbleProducts [2][256][8][16]byte
+)
 
 // point returns the symbol at which the code is evaluated for a position. The XOR of two positions has the sum of their points.
 func point(position int) (sum symbol) {
@@ -51,8 +57,6 @@ func multiply(a, b symbol) symbol {
 type field struct {
 	exp [order]symbol
 	log [order + 1]uint16 // with 0 for zero, which leaves it out of a product
-	// factors has those of the symbols with only a low byte, and with only a high byte.
-	factors [2][256]factor
 	// vanishing[s][b] is vanish(s, 1<<b).
 	vanishing [16][16]symbol
 }
@@ -63,7 +67,7 @@ var theField = sync.OnceValue(func() *field {
 	for half := range 2 {
 		for b := range symbol(256) {
 			timesGenerator[half][b] = multiply(b<<(8*half), generator)
-			f.factors[half][b] = newFactor(b << (8 * half))
+			matrices[half][b], nibbleProducts[half][b] = entriesOf(b << (8 * half))
 		}
 	}
 	power := symbol(1)
@@ -81,25 +85,24 @@ var theField = sync.OnceValue(func() *field {
 	return f
 })
 
-func newFactor(by symbol) (f factor) {
+func entriesOf(by symbol) (matrices [4]uint64, nibbles [8][16]byte) {
 	for in := range 16 {
 		product := multiply(1<<in, by)
 		for out := range 16 {
-			f[in/8*2+out/8] |= uint64(product>>out&1) << (8*(7-out%8) + in%8)
+			matrices[in/8*2+out/8] |= uint64(product>>out&1) << (8*(7-out%8) + in%8)
+		}
+		for out := range 2 {
+			products, bit := &nibbles[in/4*2+out], 1<<(in%4)
+			for lower := range bit {
+				products[bit+lower] = products[lower] ^ byte(product>>(8*out))
+			}
 		}
 	}
-	return f
+	return matrices, nibbles
 }
 
-func (f *field) factorOf(s symbol) factor {
-	low, high := &f.factors[0][s&0xff], &f.factors[1][s>>8]
-	return factor{low[0] ^ high[0], low[1] ^ high[1], low[2] ^ high[2], low[3] ^ high[3]}
-}
-
-// power returns the factor for a power of the generator, which may be negative.
-func (f *field) power(exponent int64) factor {
-	return f.factorOf(f.exp[(exponent%order+order)%order])
-}
+// power returns a power of the generator, which may be negative.
+func (f *field) power(exponent int64) symbol { return f.exp[(exponent%order+order)%order] }
 
 // vanish evaluates, at a position, the polynomial whose roots are the points of the first 2^stage positions.
 // The polynomial is additive, and its derivative is 1.

@@ -1,4 +1,4 @@
-package gfni
+package fft
 
 import "sync"
 

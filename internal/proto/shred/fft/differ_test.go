@@ -1,4 +1,4 @@
-package gfni
+package fft
 
 import (
 	"bytes"
@@ -47,9 +47,8 @@ func erasures(data, total int, random *rand.Rand) map[string][]int {
 
 // The shapes lie on both sides of each power of two, where the spans and the place of the parity change.
 func TestBlocksLayoutsAreCodedAsByTheLibraryWhateverIsLost(t *testing.T) {
-	needVectors(t)
 	const most = (block.MaxSize + block.MaxShred - 1) / block.MaxShred
-	counts := []int{64, 65, 127, 128, 129, 511, 513, 1303, 4097, 8193, most}
+	counts := []int{64, 65, 127, 128, 129, 511, 513, 1303, 4097, 8193, 14564, 16385, most}
 	for data := fewestShreds; *everyLayout && data < most; data += 1 + data/1400*37 {
 		counts = append(counts, data)
 	}
@@ -76,7 +75,6 @@ func TestBlocksLayoutsAreCodedAsByTheLibraryWhateverIsLost(t *testing.T) {
 // Any bytes will do as parity: just enough shreds are always those of some block. Calls share the spare
 // decoder, so several run at once with different shapes.
 func TestDecodingWritesTheLibrarysBytesAndNoOthers(t *testing.T) {
-	needVectors(t)
 	var all sync.WaitGroup
 	for seed := range uint8(4) {
 		all.Go(func() {

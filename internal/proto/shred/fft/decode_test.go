@@ -1,4 +1,4 @@
-package gfni
+package fft
 
 import (
 	"bytes"
@@ -12,9 +12,12 @@ import (
 	"pgregory.net/rapid"
 )
 
-func needVectors(t testing.TB) {
-	if !supported {
-		t.Skip("this processor lacks AVX-512 or GFNI")
+// TestMain runs everything with each instruction set that the processor has.
+func TestMain(m *testing.M) {
+	for ; len(available) > 0; available = available[1:] {
+		if m.Run() != 0 {
+			return
+		}
 	}
 }
 
@@ -65,7 +68,6 @@ func encodes(shreds [][]byte, data int) bool {
 func sameRoom(got, want []byte) bool { return bytes.Equal(got[:len(want)], want) }
 
 func TestParityIsTheLibrarysAndAnyEnoughShredsGiveTheData(t *testing.T) {
-	needVectors(t)
 	rapid.Check(t, func(t *rapid.T) {
 		data := rapid.OneOf(rapid.IntRange(fewestShreds, 2100), rapid.SampledFrom([]int{64, 65, 255, 256, 257, 2048})).Draw(t, "data")
 		total := rapid.IntRange(2*data+1, 8*data).Draw(t, "total")
@@ -89,25 +91,23 @@ func TestParityIsTheLibrarysAndAnyEnoughShredsGiveTheData(t *testing.T) {
 }
 
 func TestTheLargestShapes(t *testing.T) {
-	needVectors(t)
-	for _, shape := range [][2]int{{14564, 3 * 14564}, {16384, allPositions}, {64, allPositions}} {
+	for _, shape := range [][2]int{{14564, 3 * 14564}, {16384, allPositions}, {64, allPositions}, {16385, 3 * 16385}, {21846, allPositions - 1}, {29128, allPositions - 1}} {
 		data, total := shape[0], shape[1]
 		shreds := encode(data, total, rowBytes)
 		if !Suits(data, total, rowBytes) || !encodes(shreds, data) || !recovers(shreds, data, rand.Perm(total)[:data]) {
 			t.Errorf("%d of %d shreds are coded wrongly", data, total)
 		}
 	}
-	if Suits(100, 200, rowBytes) || Suits(16385, 3*16385, rowBytes) || Suits(100, 300, rowBytes/2) {
+	if Suits(100, 200, rowBytes) || Suits(100, 300, rowBytes/2) {
 		t.Error("a shape that the decoder does not know suits it")
 	}
 }
 
 func BenchmarkDecode(b *testing.B) {
-	needVectors(b)
-	for _, data := range []int{fewestShreds, 1303, 14564} {
+	for _, data := range []int{fewestShreds, 1303, 14564, 29128} {
 		b.Run(fmt.Sprint(data), func(b *testing.B) {
 			const size = 1152
-			kept := keep(encode(data, 3*data, size), data, rand.Perm(data * 5 / 4)[:data])
+			kept := keep(encode(data, min(3*data, allPositions-1), size), data, rand.Perm(data * 5 / 4)[:data])
 			b.SetBytes(int64(data * size))
 			b.ReportAllocs()
 			for b.Loop() {

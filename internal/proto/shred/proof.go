@@ -77,11 +77,15 @@ func (t *Tree) Branch(stripe int) wire.Branch {
 	if split := t.Layout.SplitStripe(); stripe >= split {
 		m, leaf = t.parity, stripe-split
 	}
-	p := wire.Branch{Stripe: uint16(stripe), Digests: t.digests[first:end], Path: make([]block.Digest, len(m)-1)}
-	for level := range p.Path {
-		p.Path[level] = m[level][leaf>>level^1]
+	return wire.Branch{Stripe: uint16(stripe), Digests: t.digests[first:end], Path: m.path(leaf)}
+}
+
+func (m merkle) path(leaf int) []block.Digest {
+	path := make([]block.Digest, len(m)-1)
+	for level := range path {
+		path[level] = m[level][leaf>>level^1]
 	}
-	return p
+	return path
 }
 
 // Check reports whether a proof leads to its header's root. It does not check the signature.

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// Recent blocks and those read for catch-up each have this much room, so that neither evicts the
-	// other. Two of the largest fit.
+	// Recent blocks and those that were read whole each have this much room, so that neither evicts the
+	// other. Others are served by their indexes.
 	cacheBytes  = 2 * block.MaxSize
 	cacheBlocks = 256
 	// keepRecent outlasts the time in which a block is pulled as live.
@@ -29,9 +29,17 @@ type cache struct {
 	recent, read lru
 	reading      map[block.Ref][]func(*assembly.Assembly)
 	readingBytes int
+	indexes      indexes
+	// excerpting has the blocks of which stripes are being read, and the grants that wait for the next read.
+	excerpting map[block.Ref][]*grant
 }
 
-func newCache() cache { return cache{reading: map[block.Ref][]func(*assembly.Assembly){}} }
+func newCache() cache {
+	return cache{
+		reading: map[block.Ref][]func(*assembly.Assembly){}, excerpting: map[block.Ref][]*grant{},
+		indexes: indexes{byRef: map[block.Ref]*shred.Index{}},
+	}
+}
 
 func (c *cache) expire(now env.Time) {
 	c.recent.expire(now - keepRecent)
@@ -133,6 +141,7 @@ func (s *Server) withParts(h *block.Header, ref block.Ref, use func(*assembly.As
 			} else {
 				parts = assembly.Of(h, body)
 				c.read.put(s.Env.Now(), parts)
+				c.indexes.put(parts)
 			}
 			waiting := c.reading[ref]
 			delete(c.reading, ref)

@@ -51,12 +51,12 @@ func shredsOf(parts []wire.Part) (shreds int) {
 	return shreds
 }
 
-// heldOf returns what an assembly can answer of a request, so that nobody is charged for the rest.
-func heldOf(a *assembly.Assembly, m *wire.Pull) *wire.Pull {
+// heldOf returns what can be answered of a request, so that nobody is charged for the rest.
+func heldOf(serves func(stripe int) assembly.Mask, m *wire.Pull) *wire.Pull {
 	held := *m
 	held.Parts = make([]wire.Part, 0, len(m.Parts))
 	for _, p := range m.Parts {
-		shreds := a.Serves(int(p.Stripe))
+		shreds := serves(int(p.Stripe))
 		if p.Shreds &= uint16(shreds); p.Shreds != 0 || p.Proof && shreds != 0 {
 			held.Parts = append(held.Parts, p)
 		}
@@ -64,31 +64,35 @@ func heldOf(a *assembly.Assembly, m *wire.Pull) *wire.Pull {
 	return &held
 }
 
-// compose returns the answer to the parts of a request that fit in so many bytes: the proofs, then the shreds.
-func compose(a *assembly.Assembly, m *wire.Pull, bytes int) (messages []wire.Message) {
+// stripes is an assembly, or an excerpt of a saved block.
+type stripes interface {
+	Branch(stripe int) wire.Branch
+	Shred(index int) []byte
+}
+
+// compose returns the answer to a grant: the proofs, then the shreds. It has only those that from serves.
+func compose(l block.Layout, from stripes, serves func(stripe int) assembly.Mask, g *grant) (messages []wire.Message) {
 	var (
+		m         = g.pull
 		fragments []*wire.Fragment
 		proofs    *wire.Proofs
 		room      int
-		chunks    = make([]wire.Chunk, 0, min(len(m.Parts)*a.Layout.StripeLen, wire.MaxPulled))
+		chunks    = make([]wire.Chunk, 0, min(len(m.Parts)*l.StripeLen, wire.MaxPulled))
 	)
-	for _, p := range m.Parts {
-		if bytes -= partCost(a.Layout, p); bytes < 0 {
-			break
-		}
-		held := a.Serves(int(p.Stripe))
+	for _, p := range g.parts(l) {
+		held := serves(int(p.Stripe))
 		if held != 0 && p.Proof {
-			branch := a.Branch(int(p.Stripe))
+			branch := from.Branch(int(p.Stripe))
 			if room < branch.Size() {
 				proofs, room = &wire.Proofs{Block: m.Block}, wire.ProofsRoom
 				messages, fragments = append(messages, proofs), append(fragments, &proofs.Fragment)
 			}
 			proofs.Branches, room = append(proofs.Branches, branch), room-branch.Size()
 		}
-		first, _ := a.Layout.Span(int(p.Stripe))
+		first, _ := l.Span(int(p.Stripe))
 		for i := range block.MaxStripe {
 			if (held & assembly.Mask(p.Shreds)).Has(i) {
-				chunks = append(chunks, wire.Chunk{Block: m.Block, Index: uint16(first + i), Data: a.Shred(first + i)})
+				chunks = append(chunks, wire.Chunk{Block: m.Block, Index: uint16(first + i), Data: from.Shred(first + i)})
 			}
 		}
 	}

@@ -31,7 +31,7 @@ const (
 	minQueue, maxQueue = 24 << 10, 8 << 20
 	// stale is how long a queued answer remains of use: by then it has been asked for elsewhere.
 	stale = 2 * time.Second
-	// A read from disk counts as sending 1/readShare of the block. More lets small requests for many blocks
+	// What is read from disk and not sent counts as sending 1/readShare of it. More lets small requests for many blocks
 	// cost more processor time; less charges a joiner for it.
 	readShare = 8
 	// A peer may send so many requests a second, which fills 500 Mbit/s with the smallest.
@@ -99,6 +99,7 @@ func New(c Config) *Server {
 
 // Saved earns the upload that a block brings, and keeps it in memory while it may be pulled as live.
 func (s *Server) Saved(parts *assembly.Assembly, age time.Duration) {
+	s.cache.indexes.put(parts)
 	if s.budget.earn(parts.Header); age < keepRecent {
 		s.cache.recent.put(s.Env.Now(), parts)
 	}
@@ -141,6 +142,17 @@ type grant struct {
 	bytes, read int  // for the answer, and what its read from disk counts as
 }
 
+// parts returns those of the request that fit in the grant.
+func (g *grant) parts(l block.Layout) []wire.Part {
+	left := g.bytes
+	for i, p := range g.pull.Parts {
+		if left -= partCost(l, p); left < 0 {
+			return g.pull.Parts[:i]
+		}
+	}
+	return g.pull.Parts
+}
+
 // Pull answers a request with as much of it as there is room for, or at once with Lack.
 func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 	now, account := s.Env.Now(), s.budget.account(from)
@@ -169,14 +181,27 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 		s.Env.Count("drop_pull_malformed")
 		return
 	}
+	index := s.cache.indexes.get(h, m.Block)
+	if _, queued := s.cache.excerpting[m.Block]; queued && index != nil {
+		parts = nil // its answer must not pass the earlier ones
+	}
 	if parts != nil {
-		m = heldOf(parts, m)
+		m = heldOf(parts.Serves, m)
+	} else if _, tail := h.LongRef(); tail == m.RefTail {
+		m = heldOf(onDisk(h.Layout()), m)
+	} else {
+		s.refuse(from, m, wire.Absent, "pulls_for_absent_stripes")
+		return
 	}
 	g := &grant{to: from, account: account, pull: m, class: wire.CatchUp, tier: account.tier(), passesOn: canServe(from)}
 	if m.Live && young {
 		g.class = wire.Repair
 	}
-	if parts == nil && s.cache.reading[m.Block] == nil {
+	switch {
+	case parts != nil:
+	case index != nil:
+		g.read = unasked(h.Layout(), m.Parts) / readShare
+	case s.cache.reading[m.Block] == nil:
 		g.read = int(h.Size) / readShare
 	}
 	switch {
@@ -199,11 +224,21 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 		s.served[m.Block] = served{s.served[m.Block].bytes + g.bytes, now}
 	}
 	s.count(g, g.bytes+g.read)
-	if parts != nil {
+	switch {
+	case parts != nil:
 		s.answer(g, parts)
-	} else if !s.withParts(h, m.Block, func(parts *assembly.Assembly) { s.answer(g, parts) }) {
+	case index != nil:
+		s.excerpt(h, index, g)
+	default:
+		s.answerFromBody(h, g)
+	}
+}
+
+// answerFromBody answers a grant once all of its block has been read.
+func (s *Server) answerFromBody(h *block.Header, g *grant) {
+	if !s.withParts(h, g.pull.Block, func(parts *assembly.Assembly) { s.answer(g, parts) }) {
 		s.release(g, false)
-		s.refuse(from, m, wire.Busy, "drop_pull_disk_busy")
+		s.refuse(g.to, g.pull, wire.Busy, "drop_pull_disk_busy")
 	}
 }
 
@@ -291,11 +326,18 @@ func (s *Server) refuse(to *peer.Peer, m *wire.Pull, why wire.Refusal, cause env
 }
 
 func (s *Server) answer(g *grant, parts *assembly.Assembly) {
-	var messages []wire.Message
-	if parts != nil && parts.RefTail == g.pull.RefTail {
-		messages = compose(parts, g.pull, g.bytes)
+	if parts == nil || parts.RefTail != g.pull.RefTail {
+		s.send(g, nil, func() {})
+		return
 	}
+	parts.Hold()
+	s.send(g, compose(parts.Layout, parts, parts.Serves, g), parts.Release)
+}
+
+// send queues the answer to a grant, and calls done once its bytes are no longer needed.
+func (s *Server) send(g *grant, messages []wire.Message, done func()) {
 	if len(messages) == 0 {
+		done()
 		s.release(g, false)
 		s.refuse(g.to, g.pull, wire.Absent, "pulls_for_absent_stripes")
 		return
@@ -305,9 +347,8 @@ func (s *Server) answer(g *grant, parts *assembly.Assembly) {
 	if g.rare { // all nodes wait for it, so it goes ahead of spare stripes
 		class = wire.Repair
 	}
-	parts.Hold()
 	if !s.Uplink.Queue(uplink.Run{
-		To: g.to, Class: class, Block: parts.Ref, Rank: int64(g.tier), Messages: messages,
+		To: g.to, Class: class, Block: g.pull.Block, Rank: int64(g.tier), Messages: messages,
 		Wanted: func() bool {
 			if s.Env.Now() > deadline {
 				s.refuse(g.to, g.pull, wire.Busy, "drop_pull_stale")
@@ -317,11 +358,11 @@ func (s *Server) answer(g *grant, parts *assembly.Assembly) {
 			return true
 		},
 		Left: func(bool) {
-			parts.Release()
+			done()
 			s.release(g, begun)
 		},
 	}) {
-		parts.Release()
+		done()
 		s.release(g, false)
 		s.refuse(g.to, g.pull, wire.Busy, "drop_pull_uplink_busy")
 	}

@@ -84,7 +84,7 @@ func lookalikes(key ident.Key, prev ident.Hash) (one, other []byte) {
 	seen := map[block.Ref][]byte{}
 	for i := uint32(0); one == nil; i++ {
 		other = binary.BigEndian.AppendUint32(nil, i)
-		short := block.Child(key, prev, 0, crypto.Sum(other)).Lineage() >> 32
+		short := (&block.Header{Producer: key, Prev: prev, Hash: crypto.Sum(other)}).Lineage() >> 32
 		one, seen[short] = seen[short], other
 	}
 	return one, other

@@ -28,7 +28,7 @@ func TestOnlyAGenuineHintForAComingBlockIsTaken(t *testing.T) {
 	w.nodes[0].publish(10)
 	moved, asBlock := w.signHint(2, 1, 0, 3), w.signHint(2, 1, 0, 3)
 	moved.Parent++
-	asBlock.Version = block.Current
+	asBlock.Version = block.V2
 	asHint := w.signHint(2, 1, 0, 3)
 	asHint.Sig = crypto.Sign(keyOf(2), asBlock.Signed(w.network.Name))
 	for _, c := range []struct {

@@ -4,7 +4,6 @@ package block
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
@@ -25,12 +24,14 @@ const MaxLabel = 64
 type Version uint8
 
 const (
-	// Current is version 2, the only one that nodes sign.
-	Current Version = iota
+	// V2 is what nodes sign unless the network file says otherwise.
+	V2 Version = iota
 	// V1 headers are in the stores of format 1. They have no label, and one tree over all shreds.
 	V1
 	// Hint is no block's version, but that of a part of one which is still being built.
 	Hint
+	// V3 is V2 with ParentTail and Revision. Its Root.Parity may be zero, and is then signed apart.
+	V3
 )
 
 // Signature is an Ed25519 signature.
@@ -52,8 +53,12 @@ type Header struct {
 	// Parent is the Lineage of block Seq-1, or zero if the producer lacks that header. Unlike Prev it stands for the
 	// whole history, so two branches never end in one header, whatever bodies they share. Stored headers may have a Ref here.
 	Parent Ref
+	// ParentTail makes a LongLineage of Parent, unless it is zero.
+	ParentTail Digest
 	// Replaces says that the producer knows it has signed another body with this number.
 	Replaces bool
+	// Revision is the Rank of a V3 header.
+	Revision uint32
 	Hash     ident.Hash // SHA-256 of the body
 	Root     Root
 	Size     uint32
@@ -75,8 +80,10 @@ func (h *Header) Signed(network string) []byte {
 		domain = domainV1
 	case Hint:
 		domain = domainHint
+	case V3:
+		domain = domainV3
 	default:
-		domain = domainCurrent
+		domain = domainV2
 	}
 	return h.appendFields(append([]byte(domain), name[:]...))
 }
@@ -89,7 +96,7 @@ func (h *Header) Ref() Ref {
 
 // LongRef also returns the next eight bytes of the hash. A producer can make two headers share a Ref, but not both.
 func (h *Header) LongRef() (ref Ref, tail uint64) {
-	sum := sha256.Sum256(h.appendFields(make([]byte, 0, 160+MaxLabel)))
+	sum := sha256.Sum256(h.appendFields(make([]byte, 0, 160+MaxLabel+AppendixSize)))
 	return Ref(binary.BigEndian.Uint64(sum[:])), binary.BigEndian.Uint64(sum[8:])
 }
 
@@ -107,24 +114,6 @@ func (c *RefCache) Of(h *Header) Ref {
 	return c.ref
 }
 
-// Lineage stands for the bodies of this block and all before it. It leaves out how they were signed,
-// so a history that is published again has its old lineage, whatever its labels, redundancy or Replaces flags.
-func (h *Header) Lineage() Ref {
-	b := append(make([]byte, 0, 128), domainLineage...)
-	b = binary.BigEndian.AppendUint64(append(b, h.Producer[:]...), uint64(h.Parent))
-	b = append(append(b, h.Prev[:]...), h.Hash[:]...)
-	sum := sha256.Sum256(b)
-	return Ref(binary.BigEndian.Uint64(sum[:]))
-}
-
-// Child returns the links that a block with some hash has if it follows a parent, which is given by its hash and lineage.
-// That is enough for Lineage, so a parent can be tried for a block whose header is missing.
-func Child(producer ident.Key, prev ident.Hash, parent Ref, hash ident.Hash) *Header {
-	return &Header{Producer: producer, Hash: hash, Prev: prev, Parent: parent}
-}
-
-const domainLineage = "larkcast lineage"
-
 // SameBlock reports whether two headers sign the same thing. A producer can sign it in many ways.
 func (h *Header) SameBlock(other *Header) bool {
 	resigned := *h
@@ -132,24 +121,22 @@ func (h *Header) SameBlock(other *Header) bool {
 	return resigned == *other
 }
 
-// Follows reports whether h names this block, with its history, as its predecessor.
-func (h *Header) Follows(before *Header) bool {
-	return h.Prev == before.Hash && (h.Parent == 0 || h.Parent == before.Lineage() || h.Parent == before.Ref())
-}
-
-// NeededBy reports whether one of its successors follows this block, and none of the other versions of its number.
-// So a successor lets one version past the bound on versions, and no more.
-func (h *Header) NeededBy(successors, others []*Header) bool {
-	return slices.ContainsFunc(successors, func(next *Header) bool {
-		return next.Follows(h) && !slices.ContainsFunc(others, next.Follows)
-	})
-}
-
 // WellFormed reports whether the numbers in h are within their limits.
 func (h *Header) WellFormed() bool {
-	return h.Seq >= 1 && h.Size >= 1 && h.Size <= MaxSize && h.Beta >= 1 && h.Beta <= MaxBeta &&
-		(h.Version == Current && len(h.Label) <= MaxLabel ||
-			h.Version == V1 && h.Label == "" && h.Root.Parity == Digest{} && h.Parent == 0 && !h.Replaces)
+	if h.Seq < 1 || h.Size < 1 || h.Size > MaxSize || h.Beta < 1 || h.Beta > MaxBeta || len(h.Label) > MaxLabel {
+		return false
+	}
+	noAppendix := h.ParentTail == Digest{} && h.Revision == 0
+	switch h.Version {
+	case V1:
+		return noAppendix && h.Label == "" && h.Root.Parity == Digest{} && h.Parent == 0 && !h.Replaces
+	case V2:
+		return noAppendix
+	case V3:
+		return h.Replaces == (h.Revision > 0)
+	default:
+		return false
+	}
 }
 
 func (h *Header) appendFields(b []byte) []byte {
@@ -166,7 +153,11 @@ func (h *Header) appendFields(b []byte) []byte {
 	if h.Version == V1 {
 		return b
 	}
-	return append(append(h.AppendExtension(b), byte(len(h.Label))), h.Label...)
+	b = append(append(h.AppendExtension(b), byte(len(h.Label))), h.Label...)
+	if h.Version == V3 {
+		return h.AppendAppendix(b)
+	}
+	return b
 }
 
 // ExtensionSize is the length of what AppendExtension appends.
@@ -181,8 +172,25 @@ func (h *Header) AppendExtension(b []byte) []byte {
 	return append(b, 0)
 }
 
+// AppendixSize is the length of what AppendAppendix appends.
+const AppendixSize = 16 + 4
+
+// AppendAppendix appends the fields that only a V3 header has. They come after the label, so the others keep their offsets.
+func (h *Header) AppendAppendix(b []byte) []byte {
+	return binary.BigEndian.AppendUint32(append(b, h.ParentTail[:]...), h.Revision)
+}
+
+// Rank orders the versions of one number: a replacement ranks above all that its producer knew of.
+// V2 cannot count, so its replacements are level.
+func (h *Header) Rank() uint32 {
+	if h.Replaces {
+		return max(1, h.Revision)
+	}
+	return 0
+}
+
 // Outranks reports whether h rather than old is to be kept as their producer's latest header: it has a higher number,
-// or replaces an original. old may be nil.
+// or replaces that. old may be nil.
 func (h *Header) Outranks(old *Header) bool {
-	return old == nil || h.Seq > old.Seq || h.Seq == old.Seq && h.Replaces && !old.Replaces
+	return old == nil || h.Seq > old.Seq || h.Seq == old.Seq && h.Rank() > old.Rank()
 }

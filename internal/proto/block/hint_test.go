@@ -10,7 +10,7 @@ import (
 func TestAHintCannotPassForABlock(t *testing.T) {
 	hint := NewHint(ident.Key{1}, 1, "", 0, MinHint, 3)
 	twin := *hint
-	twin.Version = Current
+	twin.Version = V2
 	if !hint.IsHint() || hint.WellFormed() || twin.IsHint() || !twin.WellFormed() || hint.Ref() == twin.Ref() {
 		t.Error("a hint is not told from the block with the same fields")
 	}

@@ -156,10 +156,10 @@ func omissible[T comparable](c *coder, field *T, code func(*coder, *T)) {
 }
 
 // header codes a signed header. Its hash covers every field, so nothing in it may be ignored.
-func (c *coder) header(h *block.Header) { c.headerUpTo(h, block.V1) }
+func (c *coder) header(h *block.Header) { c.headerOrHint(h, false) }
 
-// headerUpTo is header for a message that may carry all versions up to one.
-func (c *coder) headerUpTo(h *block.Header, latest block.Version) {
+// headerOrHint is header for a message that may carry a hint's too.
+func (c *coder) headerOrHint(h *block.Header, hints bool) {
 	c.fixed(h.Producer[:])
 	varint(c, &h.Seq)
 	c.fixed(h.Prev[:])
@@ -177,11 +177,15 @@ func (c *coder) headerUpTo(h *block.Header, latest block.Version) {
 	u8(c, &h.Version)
 	if c.direction == reading {
 		h.Replaces = replaces == 1
-		c.unreadable = c.unreadable || !c.failed && h.Version > latest
+		c.unreadable = c.unreadable || !c.failed && (h.Version > block.V3 || h.Version == block.Hint && !hints)
 	}
 	c.text(&h.Label)
+	if h.Version == block.V3 {
+		c.fixed(h.ParentTail[:])
+		u32(c, &h.Revision)
+	}
 	c.fixed(h.Sig[:])
-	c.require(replaces <= 1 && (h.WellFormed() || h.IsHint() && latest == block.Hint))
+	c.require(replaces <= 1 && (h.WellFormed() || h.IsHint() && hints))
 }
 
 type unsigned interface {

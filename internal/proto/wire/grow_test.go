@@ -152,7 +152,7 @@ func TestNothingInASignedHeaderIsIgnored(t *testing.T) {
 
 	// What follows the version may have any layout in a later one.
 	const afterVersion = 1 + len(block.Signature{})
-	record.Header.Version = block.V1 + 1
+	record.Header.Version = block.V3 + 1
 	payload = wire.Append(nil, record)
 	got := unpack(t, payload[:len(payload)-afterVersion])
 	if len(got.Messages) > 0 || len(got.Skipped) != 1 || !got.Skipped[0].Whole {
@@ -163,7 +163,7 @@ func TestNothingInASignedHeaderIsIgnored(t *testing.T) {
 // Their senders cannot make these messages shorter, so a later release has only this room for its fields.
 func TestMessagesThatCannotBeSplitHaveTheDocumentedRoom(t *testing.T) {
 	const room = 32
-	longest := block.Header{Seq: 1<<64 - 1, Label: strings.Repeat("x", block.MaxLabel)}
+	longest := block.Header{Version: block.V3, Seq: 1<<64 - 1, Label: strings.Repeat("x", block.MaxLabel)}
 	const deepestPath = 16 // a block has under 2^16 stripes
 	for _, m := range []wire.Message{
 		&wire.Shred{Data: make([]byte, block.MaxShred)},

@@ -52,7 +52,7 @@ func wantStripesToCover(t *testing.T, l block.Layout) {
 
 func wantNoBlock(t *testing.T, hint block.Header) {
 	t.Helper()
-	for _, version := range []block.Version{block.Current, block.V1} {
+	for _, version := range []block.Version{block.V2, block.V1} {
 		twin := hint
 		if twin.Version = version; hint.WellFormed() || twin.Ref() == hint.Ref() || bytes.Equal(twin.Signed("test"), hint.Signed("test")) {
 			t.Fatalf("%+v passes for a block of version %d", hint, version)

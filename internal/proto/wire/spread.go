@@ -138,7 +138,7 @@ func (m *Manifest) code(c *coder) {
 	if c.direction == reading {
 		m.Proof = new(Proof)
 	}
-	c.headerUpTo(&m.Proof.Header, block.Hint)
+	c.headerOrHint(&m.Proof.Header, true)
 	u16(c, &m.Proof.Stripe)
 	c.digests(&m.Proof.Digests)
 	c.digests(&m.Proof.Path)

@@ -6,7 +6,7 @@ import "slices"
 // one lineage, so a branch does not say which its reader was handed. A correction is therefore owed until the mark names
 // that very header, by its ref in place of its lineage.
 // Another node's judge may have rejected what this one accepts. So up to the last block that a reader was handed as rejected,
-// any new label counts as a correction. Only the order of saving says which of two replacements is the new one, and
+// any new label counts as a correction. Of two replacements with one rank only the order of saving says which is the new one, and
 // nodes differ in that, so the mark names those that came as rejected.
 
 func acceptedFirst(a, b Block) int {
@@ -23,9 +23,9 @@ func corrects(b, other Block) bool {
 	return !b.Rejected && other.Rejected && b.Hash == other.Hash && (b.Label != other.Label || b.Replaces != other.Replaces)
 }
 
-// relabels is corrects without the verdict on the other header. Of two, it holds for the replacement, or else for the one that was saved later.
+// relabels is corrects without the verdict on the other header. Of two, it holds for the higher rank, or else for the one that was saved later.
 func relabels(b, other Block) bool {
-	later := b.Replaces && !other.Replaces || b.Replaces == other.Replaces && b.Serial > other.Serial
+	later := b.Rank() > other.Rank() || b.Rank() == other.Rank() && b.Serial > other.Serial
 	return !b.Rejected && b.Hash == other.Hash && b.Label != other.Label && later
 }
 
@@ -35,7 +35,7 @@ func (t *tree) correctedBy(b, other Block) bool {
 	} else if b.Seq > t.rejected || b.Hash != other.Hash {
 		return false
 	}
-	if b.Replaces && other.Replaces {
+	if b.Replaces && b.Rank() == other.Rank() {
 		b, other = t.asHanded(b), t.asHanded(other)
 	}
 	return corrects(b, other) || relabels(b, other)

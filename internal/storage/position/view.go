@@ -322,9 +322,10 @@ func take(versions []verdict, hash ident.Hash) {
 // infer works out the links of a header that the node lacks from its parent, or returns nil.
 func (v *view) infer(at name) *block.Header {
 	for _, parent := range v.versions(at.seq - 1) {
-		child := block.Child(parent.Producer, parent.Hash, parent.Lineage, at.hash)
-		if at.ref.fits(child.Lineage()) {
-			return child
+		for _, child := range parent.Children(at.hash) {
+			if at.ref.fits(child.Lineage()) {
+				return child
+			}
 		}
 	}
 	return nil

@@ -24,7 +24,7 @@ func (s *Store) BranchEnds(producer ident.Key, most int) (ends []*block.Header) 
 		for _, end := range headers {
 			follows := func(next *block.Header) bool { return next.Seq == end.Seq+1 && next.Follows(end) }
 			same := func(other *block.Header) bool {
-				return other.Seq == end.Seq && other.Hash == end.Hash && other.Prev == end.Prev && other.Parent == end.Parent
+				return other.Seq == end.Seq && other.Hash == end.Hash && other.Prev == end.Prev && other.ParentLineage() == end.ParentLineage()
 			}
 			if len(ends) < most && !slices.ContainsFunc(successors, follows) && !slices.ContainsFunc(ends, same) {
 				ends = append(ends, end)

@@ -42,7 +42,7 @@ func newSample(version block.Version) sample {
 	for _, item := range []store.Item{chain[1], chain[2], chain[3], chain[4], g.fork, g.idle} {
 		item.Header.Version = version
 	}
-	if version == block.Current {
+	if version == block.V2 {
 		chain[1].Header.Label, g.idle.Header.Label = "height 2", strings.Repeat("\xff", block.MaxLabel)
 	}
 	return g
@@ -79,10 +79,10 @@ func (g sample) check(t *testing.T, path string) {
 
 func TestARealDirectoryKeepsEverythingAcrossACrash(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "new", "store")
-	newSample(block.Current).write(t, path)
-	newSample(block.Current).check(t, path)
+	newSample(block.V2).write(t, path)
+	newSample(block.V2).check(t, path)
 	if *writeGolden != "" {
-		newSample(block.Current).write(t, *writeGolden)
+		newSample(block.V2).write(t, *writeGolden)
 	}
 }
 

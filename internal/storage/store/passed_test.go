@@ -16,7 +16,7 @@ func headerOnly(item store.Item) store.Item {
 }
 
 func TestAPassedBlockIsHeldWithoutItsBodyUntilThatIsSaved(t *testing.T) {
-	for _, version := range []block.Version{block.V1, block.Current} {
+	for _, version := range []block.Version{block.V1, block.V2} {
 		for seed := range 20 {
 			disk, items := memfs.New(), st.Chain(st.Alice, 3)
 			passed := items[1]

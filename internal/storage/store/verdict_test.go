@@ -11,7 +11,7 @@ import (
 )
 
 func TestAVerdictOutlastsPowerLossDamageAndAnotherVerdict(t *testing.T) {
-	for _, version := range []block.Version{block.V1, block.Current} {
+	for _, version := range []block.Version{block.V1, block.V2} {
 		for _, rejected := range []bool{true, false} {
 			disk, item := memfs.New(), st.Chain(st.Alice, 1)[0]
 			item.Header.Version, item.Rejected = version, rejected

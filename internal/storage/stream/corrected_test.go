@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -65,15 +64,17 @@ func TestAnOriginalLabelIsNoCorrectionOfItsRejectedReplacement(t *testing.T) {
 	wantLastLabelAfterItsRejection(t, false)
 }
 
-// The node and the position are those of "saved first", where the other label is the right one.
 func TestAnEarlierReplacementIsNoCorrectionOfARejectedOne(t *testing.T) {
-	knownbug.Expect(t, "the reader gets the label")
 	wantLastLabelAfterItsRejection(t, true)
 }
 
 func wantLastLabelAfterItsRejection(t *testing.T, earlierReplaces bool) {
 	earlier := signed(2, withHeader(2, func(h *block.Header) { h.Label, h.Replaces = "earlier", earlierReplaces }))
-	last := signed(2, withHeader(2, relabelled))
+	last := signed(2, withHeader(2, func(h *block.Header) {
+		if relabelled(h); earlierReplaces {
+			h.Version, h.Revision = block.V3, 2
+		}
+	}))
 	s := storeWith(t, earlier[0], earlier[1], last[1])
 	last[1].Rejected = true
 	events := expect(t, stream.Follow(s, readerOf(t, last).place()), "conflict(a2)? +a2?")

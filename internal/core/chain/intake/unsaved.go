@@ -34,9 +34,12 @@ func (sv *Saver) showUnsaved() {
 	m := &wire.Headers{Producer: l.Name}
 	for _, w := range waiting {
 		if w.Log == l && len(m.Entries) < local.EntriesPerDatagram {
-			shown[w.Ref] = now
 			m.Entries = append(m.Entries, wire.Entry{Header: *w.Header, AgeMs: InMs(now - w.Born), DownMs: InMs(w.Downtime)})
 		}
+	}
+	m.Entries = m.Entries[:wire.EntriesThatFit(m.Entries)]
+	for _, e := range m.Entries {
+		shown[e.Header.Ref()] = now
 	}
 	for _, p := range sv.node.Sample(sv.node.Neighbours(), shownTo, func(p *peer.Peer) bool { return p.Reachable }) {
 		sv.node.Uplink.Send(p, wire.Control, m)

@@ -41,7 +41,7 @@ const (
 	Panel = 8
 	// Several is how many ready peers stand for the network.
 	Several = 3
-	// EntriesPerDatagram is how many headers always fit, and MaxEntries how many one answer has for its spans,
+	// EntriesPerDatagram is how many headers go into one, unless they are among the longest, and MaxEntries how many one answer has for its spans,
 	// and again for forks.
 	EntriesPerDatagram = 4
 	MaxEntries         = 12 * EntriesPerDatagram

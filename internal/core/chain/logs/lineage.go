@@ -72,7 +72,7 @@ func (ls *Set) Descends(h, from *block.Header) bool {
 	for h != nil && h.Seq > from.Seq {
 		h = ls.ancestor(h, from.Seq)
 	}
-	return h == nil || h.Lineage() == from.Lineage()
+	return h == nil || h.LongLineage() == from.LongLineage()
 }
 
 // Root returns the lowest block to which the held predecessors of a header lead.
@@ -151,7 +151,7 @@ func (ls *Set) BranchOf(l *Log, h *block.Header) Branch {
 	for _, end := range ls.endsThrough(l, b.Untraced) {
 		side := ls.Trace(l, end)
 		if ls.Replaced(end) { // a trace takes its first block for one that is being published
-			side = ls.Trace(l, &block.Header{Producer: l.Key, Seq: end.Seq + 1, Prev: end.Hash, Parent: end.Lineage()})
+			side = ls.Trace(l, end.Children(ident.Hash{})[0])
 			side.Stretches = side.Stretches[1:]
 		}
 		b.Stretches, b.Replaced = append(b.Stretches, side.Stretches...), append(b.Replaced, side.Replaced...)
@@ -228,7 +228,7 @@ func (ls *Set) heldFrom(key ident.Key) uint64 {
 // grandparent returns the held block that a header's missing predecessor follows, or nil.
 func (ls *Set) grandparent(h *block.Header) *block.Header {
 	for _, v := range ls.node.Store.Versions(h.Producer, h.Seq-2) {
-		if block.Child(v.Producer, v.Hash, v.Lineage(), h.Prev).Lineage() == h.Parent {
+		if h.Parent != 0 && slices.ContainsFunc(v.Children(h.Prev), h.Follows) {
 			return v
 		}
 	}

@@ -57,7 +57,7 @@ func (ks *Keys) signGroup(p *publisher, l *logs.Log) []*draft {
 		if !numbered || seq != l.Top+uint64(i)+2 || ks.signed(p, l, d) != nil || ks.spendRate(p, l, d, seq) != nil {
 			return group[:i+1]
 		}
-		d.header = p.headerOf(d, seq, before.Hash, before.Lineage())
+		d.header = p.headerOf(d, seq, before.Hash, formIn(before.Version, before.LongLineage()))
 		ks.signWithOutline(p, d, func() bool { return true }, func(sig block.Signature, _ error) { d.header.Sig = sig }) // at once, with a key in memory
 	}
 	return group
@@ -76,8 +76,8 @@ func (ks *Keys) originate(p *publisher, l *logs.Log, group []*draft, restored *s
 			ks.node.Env.Log.Error("cannot save this node's own block, so it is not published", "error", err)
 		}
 		for i, d := range group {
-			if rates := ks.node.Network.Limits; errs[i] != nil && restored == nil { // no peer will charge for it
-				p.rate, p.sent = p.rate.Before(d.header.Size, rates), p.sent.BeforeBytes(d.unhinted(d.header.Seq), rates)
+			if errs[i] != nil && restored == nil {
+				ks.refundRate(p, d)
 			}
 			if errs[i] != nil {
 				ks.finish(p, Progress{Err: errs[i]})
@@ -108,9 +108,10 @@ func (ks *Keys) letOut(p *publisher, l *logs.Log, d *draft, body *shred.Body) {
 }
 
 // headerOf returns a coded draft's header, unsigned.
-func (p *publisher) headerOf(d *draft, seq uint64, prev ident.Hash, parent block.Ref) *block.Header {
+func (p *publisher) headerOf(d *draft, seq uint64, prev ident.Hash, f form) *block.Header {
 	return &block.Header{
-		Producer: p.Key, Seq: seq, Prev: prev, Parent: parent, Hash: d.hash,
+		Producer: p.Key, Seq: seq, Prev: prev, Parent: f.parent.Short, ParentTail: f.parent.Tail, Hash: d.hash,
+		Version: f.version, Replaces: f.replaces, Revision: f.revision,
 		Root: d.shreds.Root(), Size: uint32(len(d.Body)), Beta: uint8(d.beta), Label: d.Label,
 	}
 }

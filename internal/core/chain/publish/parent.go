@@ -11,30 +11,30 @@ import (
 
 // linkAt returns the body and the lineage that a key's block after seq names: those of the last replacement, or else
 // of the first version saved. Any would do, since streams hand over them all.
-func (ks *Keys) linkAt(p *publisher, l *logs.Log, seq uint64) (ident.Hash, block.Ref) {
+func (ks *Keys) linkAt(p *publisher, l *logs.Log, seq uint64) (ident.Hash, block.LongLineage) {
 	if h := ks.node.Store.Preferred(l.Key, seq); h != nil && seq >= l.Base {
-		return h.Hash, h.Lineage()
+		return h.Hash, h.LongLineage()
 	}
 	hash := ks.unheldLink(p, l, seq)
 	fits := func(other ident.Hash) bool { return hash == ident.Hash{} || hash == other }
 	for _, h := range ks.knownAt(p, l, seq) {
 		if fits(h.Hash) {
-			return h.Hash, h.Lineage()
+			return h.Hash, h.LongLineage()
 		}
 	}
 	for _, next := range ks.node.Store.Versions(l.Key, seq+1) { // the block that is being replaced knows its predecessor
 		if fits(next.Prev) {
-			return next.Prev, next.Parent
+			return next.Prev, next.ParentLineage()
 		}
 	}
-	return hash, 0
+	return hash, block.LongLineage{}
 }
 
 // heldLink returns the block that linkAt names, or nil if it is not held.
 func (ks *Keys) heldLink(p *publisher, l *logs.Log, seq uint64) *block.Header {
 	hash, lineage := ks.linkAt(p, l, seq)
 	for _, h := range slices.Insert(ks.node.Store.Versions(l.Key, seq), 0, ks.node.Store.Preferred(l.Key, seq)) {
-		if h != nil && h.Hash == hash && h.Lineage() == lineage {
+		if h != nil && h.Hash == hash && h.Lineage() == lineage.Short {
 			return h
 		}
 	}

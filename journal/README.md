@@ -188,6 +188,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [lab-readers](lab-readers.md) | why the lab lost votes on a busy machine |
 | [clocks](clocks.md) | one time and one record for many machines |
 | [real-machines](real-machines.md) | from 500 to 10,000 real processes, and where they collapsed |
+| [where-the-time-goes](where-the-time-goes.md) | the main job at full size, phase by phase, beside its limit |
 | [proof](proof.md) | the last runs on 10,000 real nodes, their targets and the causes of the misses |
 | [targets-simulated](targets-simulated.md) | each simulated target beside its result, and the causes of the misses |
 | [earlier-figures](earlier-figures.md) | what earlier commits measured |

@@ -6,3 +6,54 @@ The main job at full size, phase by phase. Models ran and wrote all of this. [Th
 
 **The question, written before the run.** The simulator gives 0.42 s for 10,000 nodes, and real machines gave 1.95 s. In which phase is the difference, and were the machines busy or waiting?
 The same for 32 MiB. One machine of 32 cores holds only 300 nodes of the first kind and about 16 of the second, so this takes 125 machines of eight cores.
+
+One run each, on virtual machines with AMD EPYC cores, AVX-512 and GFNI, for 91 core-hours. Their traffic crosses tunnels that use the same cores and carry about 2.2 Gbit/s a machine.
+So the wide chain ran with one node on each machine, and not at its full 2,000. A "machine" of the brief is a node here.
+
+    larklab run scenarios/larkspur.toml --seed 9102 --hosts … --host-mtu 60000 --keep-warm 10s --join 35s --settle 22s --set warmup=9s --set duration=24s
+    larklab run scenarios/wide-chain.toml --nodes 125 --seed 9101 --hosts … --host-mtu 60000 --keep-warm 10s --join 3s --settle 8s
+
+| seconds from the publish call | `larkspur`, 10,000 nodes, at `494d11e0` | `wide-chain`, 125 nodes, at `f6d20bff` |
+| --- | --- | --- |
+| **p95, and its limit** | **1.03, and 0.35** | **1.73, and 0.50** |
+| the typical arrival; the slowest 1% | 0.66; 1.42 | 1.44; 1.84 |
+| *When half of the nodes, 90% and the last had the median block* | | |
+| on the producer's disk | 0.03 | 0.38 |
+| first word of it | 0.17, 0.21, 0.41 | 0.53, 0.58, 0.63 |
+| enough shreds | 0.60, 0.80, 1.60 | 1.22, 1.42, 1.46 |
+| rebuilt and hashed | 0.63, 0.84, 1.77 | 1.34, 1.55, 1.59 |
+| saved | 0.66, 0.91, 1.98 | 1.45, 1.64, 1.78 |
+| the long tail | 1.08 | 0.14 |
+| *Means of the first 90%, and of the last tenth* | | |
+| waiting for the producer | 0.03, 0.03 | 0.39, 0.39 |
+| waiting for the first relay | 0.15, 0.16 | 0.16, 0.17 |
+| waiting for shreds | 0.42, 0.76 | 0.67, 0.79 |
+| computing: the rebuild | 0.02, 0.06 | 0.11, 0.16 |
+| on disk | 0.03, 0.11 | 0.10, 0.14 |
+| within those, waiting for a processor | 0.05, 0.22 | 0.02, 0.19 |
+| beside those, sending | 0.06, 0.05 | 0.46, 0.33 |
+| a direct transfer would take | 0.16, 0.15 | 0.30, 0.30 |
+| upload, in block sizes | 1.56, 0.91 | 1.80, 0.94 |
+| *Their machines' processors, up to the 90%* | | |
+| user code | 31%, 23% | 8%, 8% |
+| kernel | 31%, 26% | 13%, 15% |
+| stolen by the host | 5%, **31%** | 5%, **17%** |
+| idle, for the disk | 1%, 1% | 0%, 0% |
+| idle | 32%, 19% | **74%**, 60% |
+| CPU for a node and block; memory at p95 | 85 ms; 66 MB | 865 ms; 920 MB |
+| promises | kept | kept |
+
+**The limits.** For `larkspur`, a direct and lossless transfer from the producer has a p95 of 0.31 s. The producer's hash and sync add 0.01. A receiver must decode, hash and write after the last shred,
+which is 3.4 ms [at the roofline](relay-profile.md#the-roofline), and ten nodes on a core do that at once: 0.03. For the wide chain the direct transfer has a p95 of 0.37 s. One relay's detour and a sync at each end bring that to about 0.50.
+
+**Why the last were last.** In both runs they were on slower machines. They had no longer paths, sent less than the others, and pulled nothing. Their hosts took 31% and 17% of their processors, against 5%, and they waited four to eight times as long for one.
+
+**What follows.**
+
+- With 1.5 MB the machines are busy while a block spreads, and half of that is the kernel: 63 sends a second for each node, each through a tunnel. In the nodes' own profile AES is 4%, the rebuild 5% and the write 3%, but votes are 15% and waking up 11%.
+  So give each less to do: fewer sessions, fewer sends, and no votes for nodes that read none. The tail is slow machines, so relaying must move away from them.
+- With 32 MiB they mostly wait, because every step follows the one before. The two ends take 0.60 s, which is more than the whole limit. So overlap them.
+- **Fresh memory is the largest cost, which no benchmark on a warm machine had shown.** Writing into new page cache is 13% of a wide node's profile. Copying shreds into a new buffer is 8%, where the copy itself would be 0.3%.
+  We read both as page faults, which are dear on a virtual machine. Decoding is 13%, and hashing 13%.
+
+**A wrong guess.** We expected about 1.95 s again for `larkspur`. These hosts stole far less than those of that run, so runs on different machines say little about two builds.

@@ -207,7 +207,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A joiner gave no gap for a history that all had evicted](evicted-history-no-gap.md)
 - [The consumers' fallback files took the whole reserve](fallback-eats-reserve.md)
 - [A power cut emptied the consumers' fallback files](fallback-unsynced.md)
-- [Open: a gap for an expired sibling that the reader has had](false-gap-of-a-sibling-that-was-read.md)
+- [A sibling that was fetched for a reader was held back until it became a gap](false-gap-of-a-sibling-that-was-read.md)
 - [A stream got a gap for blocks that a connected peer served](false-gap.md)
 - [Blocks that another stream had fetched shut out a consumer below them](fetched-blocks-shut-out-consumer.md)
 - [A late flush took corked packets](flush-takes-corked-packets.md)

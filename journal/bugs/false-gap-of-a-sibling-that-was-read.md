@@ -1,17 +1,24 @@
-# Open: a gap for an expired sibling that the reader has had
+# A sibling that was fetched for a reader was held back until it became a gap
 
-**Found by** seed 174 of `DeliveryThroughRandomFaults`, with [a patch](../alternatives/siblings-share-a-sync.patch) that changes only how many syncs a save takes. Without the patch the seed passes, by its timing.
+**Found by** seed 174 of `DeliveryThroughRandomFaults`, with a change to how many syncs a save takes. Without that the seed passed, by its timing.
 
 ## How it showed
 
-A reader had both versions of block 26, and had them again as marked repeats after they had expired. It then moved to a node on an empty disk, through more forks, and got many repeats there.
-Six minutes later that node told it of a gap at 26. Two other nodes held both versions, below their bases.
+A reader was told of a gap at 26, six minutes after it had moved to a node on an empty disk. Two other nodes held both versions of 26.
+
+## A wrong guess
+
+The log showed both versions being handed to that reader, so we took it that its position had forgotten one. But this reader ignores siblings, and its stored position never had it. The gap named a block that it really lacked.
 
 ## Cause
 
-Traced only in part. `Reader.Lacks` held the confirmed version to be surely missed: the position had six branches, none of which named it, and it was not among the expired blocks that the position had had, though only 3 of those 16 places were taken.
-We did not find where the position dropped it, nor why the search did not fetch it. [Repeats that push real branches out](../expired-forks.md#a-position-full-of-repeats) are the first suspect.
+The record of the expired fork showed that the reader lacked 26, and its node fetched that one version by its hash, within 0.2 s. The reader's own version was not there, so nothing among the held blocks hinted at a fork, and the block
+was held back for headers that would never come. When it expired, the stream was still owed it, and told the gap. Two parts of the reader had judged one block by different evidence.
+
+## Fix
+
+A position already remembers the blocks that it is known to lack. Such a block is never held back.
 
 ## Test
 
-None without the patch. With it: `go test ./internal/core/chain -run DeliveryThrough -first-delivery-schedule 174 -delivery-schedules 1 -v`.
+`ASiblingThatTheReaderIsKnownToLackIsOwedThoughItsRivalIsNotHeld`.

@@ -128,7 +128,7 @@ func (r *Reader) Lacks(h *block.Header, beside []Link) bool {
 		passes := func(other Link) bool { return other.Seq != 0 && b.refAt(other.Seq).fits(other.Lineage) }
 		return b.low <= h.Seq && h.Seq <= b.last && b.refAt(h.Seq) == 0 && (h.Seq < b.first || !slices.ContainsFunc(beside, passes))
 	}
-	if !surely || own || r.Had(p) || !slices.Contains(r.had, ^p.checksum()) && slices.ContainsFunc(r.branches, unnamed) {
+	if !surely || own || r.Had(p) || !r.lacked(h) && slices.ContainsFunc(r.branches, unnamed) {
 		return false
 	}
 	r.had = putFirst(r.had, ^p.checksum(), maxHad)

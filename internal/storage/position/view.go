@@ -80,7 +80,7 @@ func (t *tree) judge(history History, first, last uint64, near ...uint64) *view 
 	}
 	for i := range v.blocks {
 		b := &v.blocks[i]
-		b.hidden = b.unproven && !b.taken && !b.parted && !v.contested(b.Seq) && !t.sought(v, b)
+		b.hidden = b.unproven && !b.taken && !b.parted && !v.contested(b.Seq) && !t.sought(v, b) && !t.lacked(b.Header)
 		b.doubtful = b.hidden && (!b.Archived || b.Unasked || b.Last) && (b.Seq > t.began || b.beyond && !t.open())
 		if b.corrects && b.taken && !t.tookCorrected(v, b) || b.guessed && !slices.Contains(t.had, Position{b.Producer, b.Seq, b.Hash}.checksum()) {
 			b.taken, b.unproven = false, true
@@ -214,6 +214,11 @@ func (t *tree) sought(v *view, b *verdict) bool {
 	follows := func(next *verdict) bool { return next.Follows(b.Header) }
 	begins := func(next *verdict) bool { return next.by != nil && next.by.low == next.Seq && follows(next) }
 	return b.beyond && v.find(b.Seq+1, begins) != nil || !b.Expired && t.crossedAt(b.Seq+1) && v.find(b.Seq+1, follows) != nil
+}
+
+// lacked reports whether the mark remembers that the reader has missed a block: see Lacks. The node may hold no other version of it.
+func (t *tree) lacked(h *block.Header) bool {
+	return slices.Contains(t.had, ^Position{h.Producer, h.Seq, h.Hash}.checksum())
 }
 
 // crossedAt reports whether a branch begins at a number that another passes, with a parent from after the reader's start.

@@ -378,6 +378,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Among 60 producers no node could join](heads-overflow-a-datagram.md)
 - [A removed key's blocks were stranded if they turned up after its hour](holders-return-after-the-hour.md)
 - [A joiner that still lists a sealed key takes the thief's blocks](joiner-takes-blocks-before-the-seal.md)
+- [A thief's header stood for the end of a seal that named none](thiefs-record-ends-a-seal.md)
 - [Nodes that joined together never got a removed producer's history](joiners-outvote-former-history.md)
 - [Nodes that were each other's jury never took a returned key's blocks](jurors-wait-for-each-other.md)
 - [After a change of keys a returning node lacked the old key's last blocks](key-change-strands-returner.md)

@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -97,7 +98,6 @@ func TestAJoinerThatHearsNoTrustedNodeTakesNoForgedBlock(t *testing.T) {
 
 func TestAThiefsRecordGivesAJoinerNoEndForASealWithoutOne(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "has taken a forged block")
 	a := newAgreeing(t)
 	unmute := a.sealAndMute()
 	a.give(a.trusted, network.Members{Producers: a.remaining(), Retired: []network.Retired{{Key: a.nodes[0].key, Sealed: true}}})
@@ -110,5 +110,24 @@ func TestAThiefsRecordGivesAJoinerNoEndForASealWithoutOne(t *testing.T) {
 	unmute()
 	if a.run(time.Minute); a.plain.holds(forged) {
 		t.Error("the joiner has taken a forged block")
+	}
+	if !a.plain.Ready() || !a.plain.holds(a.history...) {
+		t.Errorf("the joiner lacks true blocks, or is not ready: %s", a.plain.Why())
+	}
+}
+
+func TestARecordThatComesWhileSealsAreAwaitedIsKeptAfterwards(t *testing.T) {
+	t.Parallel()
+	a := newAgreeing(t)
+	unmute := a.sealAndMute()
+	unspread := a.sign(1, 1, ident.Hash{}, a.body(100))
+	a.seed = a.thieves[1]
+	a.plain.restart(memfs.New())
+	a.plain.receive(a.thieves[1], &wire.Record{Header: *unspread})
+	a.run(time.Second)
+	unmute()
+	a.run(10 * time.Second)
+	if latest := a.plain.Store.Latest(unspread.Producer); latest == nil || *latest != *unspread {
+		t.Errorf("its latest header is %v", latest)
 	}
 }

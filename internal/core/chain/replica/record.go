@@ -21,13 +21,14 @@ import (
 
 // Records has the highest headers of some keys kept by other nodes, and finds them again.
 type Records struct {
-	node   *local.Node
-	logs   *logs.Set
-	wants  *intake.Wants
-	saver  *intake.Saver
-	heads  *heads.Table
-	memory *quorum.Memory
-	bases  *history.Bases
+	node    *local.Node
+	logs    *logs.Set
+	wants   *intake.Wants
+	saver   *intake.Saver
+	heads   *heads.Table
+	memory  *quorum.Memory
+	bases   *history.Bases
+	endings *history.Endings
 
 	recorders map[ident.Key]*recorders // of the tracked keys
 	errands   peer.Slot[errand]
@@ -46,10 +47,10 @@ func NewRecords(node *local.Node) *Records {
 // Connect names the other parts. Call it once, before anything else.
 func (rec *Records) Connect(
 	logs *logs.Set, wants *intake.Wants, saver *intake.Saver, heads *heads.Table, memory *quorum.Memory,
-	bases *history.Bases,
+	bases *history.Bases, endings *history.Endings,
 ) {
 	rec.logs, rec.wants, rec.saver, rec.heads, rec.memory = logs, wants, saver, heads, memory
-	rec.bases = bases
+	rec.bases, rec.endings = bases, endings
 }
 
 const (
@@ -146,7 +147,7 @@ func (rec *Records) OnRecord(from *peer.Peer, m *wire.Record) {
 		rec.node.Store.LearnExpiredEnd(end, rec.wants.HasRejected(l, h))
 		rec.logs.Refresh(l)
 	default:
-		rec.logs.KeepLatest(l, h)
+		rec.endings.KeepShown(l, h)
 	}
 }
 

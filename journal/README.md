@@ -142,6 +142,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [api](api.md) | timing the interfaces; why a pending publish is 504 |
 | [flight-memory](flight-memory.md) | how long the push keeps a block's shreds |
 | [group-commit](group-commit.md) | saving the waiting drafts of a key with the same syncs |
+| [batch-size](batch-size.md) | how many bytes share a sync |
 | [publish-window](publish-window.md) | blocks that wait their turn, and making overload reach the caller |
 | [readers-take-turns](readers-take-turns.md) | keeping a thousand readers from starving their node |
 | [api-memory](api-memory.md) | bounding what all clients together can take |

@@ -511,7 +511,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [The manual's backup worked only once](second-backup-nests.md)
 - [A number that was used again could be pruned early](second-reuse-pruned-early.md)
 - [A backlog on a slow disk took a sync for each block](slow-disk-one-block-a-sync.md)
-- [A node whose syncs are slow falls behind a heavy load (open)](slow-syncs-fall-behind.md)
+- [A node whose syncs are slow fell behind a heavy load](slow-syncs-fall-behind.md)
 - [One failed stat at a start deleted a consumer's blocks below the base](stat-error-deletes-segment.md)
 - [State sync never found a snapshot](state-sync-never-finds-snapshots.md)
 - [Two data folders could share one store](store-shared-by-link.md)

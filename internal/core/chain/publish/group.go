@@ -15,9 +15,6 @@ import (
 // Group commit: the drafts that wait behind a key's next block are numbered with it, signed in order and saved with
 // the same syncs. No draft waits for others to come, so a group is what has gathered during the last one's syncs.
 
-// groupBytes bounds a group of several drafts. More saves few syncs, and makes the first wait for the writing of the rest.
-const groupBytes = 1 << 20
-
 // smallGroup blocks take less time to send and check than a slow disk takes to sync, so splitting them gains nothing.
 const smallGroup = 16
 
@@ -38,7 +35,7 @@ func (ks *Keys) group(p *publisher) []*draft {
 		}
 		// One with the same content may be a retry, which only the outcome of the earlier one can tell.
 		same := func(earlier *draft) bool { return earlier.hash == d.hash && earlier.Label == d.Label }
-		fits := within && bytes+len(d.Body) <= groupBytes && len(d.Body) <= ks.node.Network.MaxBlockBytes && len(p.pending)+n < maxPending && !ks.linksBusy(bytes)
+		fits := within && bytes < ks.saver.BatchBytes() && len(d.Body) <= ks.node.Network.MaxBlockBytes && len(p.pending)+n < maxPending && !ks.linksBusy(bytes)
 		if n > 0 && (p.InMemory() == nil || d.state != coded || d.Replace || !fits || slices.ContainsFunc(p.drafts[:n], same)) {
 			break
 		}

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// settling lets the nodes measure their links, and draining is the longest wait for the last deliveries.
+	settling, draining = 2 * time.Second, 30 * time.Second
+	lookEvery          = 500 * time.Millisecond
+)
+
+// look is the nodes at one moment.
+type look struct {
+	at        time.Time
+	cpu       time.Duration // of all, so far
+	megabytes uint64        // of the largest
+	unready   int
+}
+
+// measure runs one network, and prints its line.
+func measure(rate float64) (err error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var net network
+	defer func() { cancel(); err = errors.Join(err, net.close()) }()
+	if err := net.start(ctx); err != nil {
+		return err
+	}
+	l := newLoad(net.nodes)
+	l.follow(ctx)
+	time.Sleep(settling)
+	var (
+		work    errgroup.Group
+		looks   []look
+		until   = time.Now().Add(*duration)
+		counted = time.Now().Add(min(*duration/5, 5*time.Second))
+	)
+	work.Go(func() error { l.offerBlocks(ctx, rate, until); return nil })
+	work.Go(func() error { l.cast(ctx, until); return nil })
+	work.Go(func() (err error) { looks, err = l.watch(ctx, until); return err })
+	for _, n := range l.nodes {
+		if *profiles != "" {
+			work.Go(func() error {
+				time.Sleep(time.Until(counted))
+				return errors.Join(n.download(fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(1, time.Until(until)/time.Second)), "cpu"),
+					n.download("/debug/pprof/heap", "heap"), n.download("/v1/status", "json"))
+			})
+		}
+	}
+	if err := work.Wait(); err != nil {
+		return err
+	}
+	blocks, votes := l.missing()
+	for end := time.Now().Add(draining); blocks+votes > 0 && time.Now().Before(end); blocks, votes = l.missing() {
+		time.Sleep(lookEvery)
+	}
+	summary := l.describe(slices.DeleteFunc(looks, func(k look) bool { return k.at.Before(counted) }))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fmt.Printf("offered %g: %s; votes: %d refused, %d lost, slowest %d ms\n", rate, summary, l.votesBusy, votes, l.slowestVote.Milliseconds())
+	if blocks > 0 {
+		l.complain("%d accepted blocks have not reached every node", blocks)
+	}
+	return l.wrong
+}
+
+func (l *load) watch(ctx context.Context, until time.Time) (looks []look, _ error) {
+	for printed := 0; time.Now().Before(until); time.Sleep(lookEvery) {
+		var k look
+		for _, n := range l.nodes {
+			if n.Ready(ctx) != nil {
+				k.unready++
+			}
+		}
+		for _, n := range l.nodes {
+			cpu, megabytes, err := n.usage()
+			if err := errors.Join(err, n.hollow()); err != nil {
+				return nil, err
+			}
+			k.at, k.cpu, k.megabytes = time.Now(), k.cpu+cpu, max(k.megabytes, megabytes)
+		}
+		if looks = append(looks, k); *every > 0 && k.at.Sub(looks[printed].at) >= *every {
+			fmt.Printf("  %4.0f s: %s\n", k.at.Sub(looks[0].at).Seconds(), l.describe(looks[printed:]))
+			printed = len(looks) - 1
+		}
+	}
+	return looks, nil
+}
+
+// describe sums up the time from the first look to the last. A block counts once every node has delivered it.
+func (l *load) describe(looks []look) string {
+	if len(looks) < 2 {
+		return "the nodes did not answer"
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var (
+		first, last     = looks[0], looks[len(looks)-1]
+		within          = func(t time.Time) bool { return t.After(first.at) && !t.After(last.at) }
+		seconds         = last.at.Sub(first.at).Seconds()
+		waits, refusals []time.Duration
+		counts          [outcomes]int
+		bytes, unready  int
+		megabytes       uint64
+	)
+	for _, o := range l.offers {
+		if within(o.everywhere) {
+			waits, bytes = append(waits, o.everywhere.Sub(o.due)), bytes+o.size
+		}
+		if within(o.due) {
+			if counts[o.outcome]++; o.outcome == refused {
+				refusals = append(refusals, o.answered.Sub(o.due))
+			}
+		}
+	}
+	for _, k := range looks {
+		unready, megabytes = unready+k.unready, max(megabytes, k.megabytes)
+	}
+	return fmt.Sprintf("%.1f blocks/s, %.1f MB/s in %s; %d refused in %s, %d pending, %d unsent; unready %d; %d MB; %.3f ms of CPU a node and block",
+		float64(len(waits))/seconds, float64(bytes)/seconds/1e6, percentiles(waits), counts[refused], percentiles(refusals), counts[pending], counts[unsent],
+		unready, megabytes, (last.cpu-first.cpu).Seconds()*1000/float64(len(l.nodes)*max(1, len(waits))))
+}
+
+// percentiles returns the p50 and the p99.
+func percentiles(times []time.Duration) string {
+	if slices.Sort(times); len(times) == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%d/%d ms", times[len(times)/2].Milliseconds(), times[len(times)*99/100].Milliseconds())
+}

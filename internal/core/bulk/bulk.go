@@ -87,7 +87,7 @@ type Config struct {
 
 // Mover is one node's side of the push and the pull.
 type Mover struct {
-	refs block.RefCache // of the manifests that leave
+	refs block.RefCache // of the manifests that come and go
 
 	// Window tells the owner when to hold its own bodies back.
 	Window *window.Window
@@ -179,7 +179,7 @@ func (b *Mover) push(from *peer.Peer, m wire.Message, waited time.Duration) {
 		b.strategy.Handle(from, m)
 		return
 	}
-	ref := manifest.Proof.Header.Ref()
+	ref := b.refs.Of(&manifest.Proof.Header)
 	if b.held.keep(ref, from, m, waited) {
 		return
 	}

@@ -56,11 +56,15 @@ func (hs *heldPushes) keep(ref block.Ref, from *peer.Peer, m wire.Message, waite
 	if push == nil {
 		return false
 	}
-	if s, ok := m.(*wire.Shred); ok { // which lies in the parser's memory
-		m = &wire.Shred{Block: s.Block, Index: s.Index, Data: bytes.Clone(s.Data)}
+	before, arrived := len(push.messages), hs.env.Now()-waited
+	if s, ok := m.(*wire.Shred); ok {
+		for ; s != nil; s = s.Next { // they lie in the socket's memory
+			push.messages = append(push.messages, heldMessage{from, &wire.Shred{Block: s.Block, Index: s.Index, Data: bytes.Clone(s.Data)}, arrived})
+		}
+	} else {
+		push.messages = append(push.messages, heldMessage{from, m, arrived})
 	}
-	push.messages = append(push.messages, heldMessage{from, m, hs.env.Now() - waited})
-	if hs.count++; hs.count >= maxHeld {
+	if hs.count += len(push.messages) - before; hs.count >= maxHeld {
 		hs.replay(ref)
 	}
 	return true

@@ -40,7 +40,11 @@ type rig struct {
 	slept  atomic.Int64 // nanoseconds that the clock has counted and Go's has not
 }
 
-func (r *rig) Receive(d wire.Datagram) { r.events = append(r.events, string(d.Bytes)) }
+func (r *rig) ReceiveAll(batch []wire.Datagram) {
+	for _, d := range batch {
+		r.events = append(r.events, string(d.Bytes))
+	}
+}
 
 func (r *rig) OpenAhead([]wire.Datagram, []wire.Opened) {}
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/host/processors"
 	"github.com/larkcast/larkcast/internal/proto/parallel"
+	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -15,22 +16,20 @@ const (
 	openPart = 32
 )
 
-// openAhead shares the opening and hashing of a large read among the processors. The owner waits for the others, so they
-// can read the core's keys without a lock.
+// openAhead opens a read. A large one is hashed too, and that is shared among the processors. The owner waits for the others,
+// so they can read the core's keys without a lock.
 func (d *Driver) openAhead(core Core, batch []wire.Datagram, bytes int) {
-	if bytes < leastShared {
-		return
-	}
-	openers := min(maxOpeners, runtime.GOMAXPROCS(0))
-	if openers == 1 {
-		return
-	}
 	if len(d.opened) < len(batch) {
 		d.opened = make([]wire.Opened, len(batch)+len(batch)/2)
 	}
-	parallel.Each(openers, (len(batch)+openPart-1)/openPart, func(_, part int) {
+	if bytes < leastShared || runtime.GOMAXPROCS(0) == 1 {
+		core.OpenAhead(batch, d.opened)
+		return
+	}
+	parallel.Each(min(maxOpeners, runtime.GOMAXPROCS(0)), (len(batch)+openPart-1)/openPart, func(_, part int) {
 		processors.Hurry()
 		first, end := part*openPart, min((part+1)*openPart, len(batch))
 		core.OpenAhead(batch[first:end], d.opened[first:end])
+		shred.HashAhead(batch[first:end])
 	})
 }

@@ -13,9 +13,9 @@ import (
 // clearSealer writes a counter and a message's type, once its gate is closed.
 type clearSealer struct{ gate chan struct{} }
 
-func (s clearSealer) AppendSealed(b []byte, counter uint32, _ uint8, m wire.Message) []byte {
+func (s clearSealer) AppendSealed(b []byte, h wire.Header, m wire.Message) []byte {
 	<-s.gate
-	return fmt.Appendf(b, "%d %T", counter, m)
+	return fmt.Appendf(b, "%d %T", h.Counter, m)
 }
 
 func TestJoinedRunsUseEachCounterOnceWithTheirManifestsFirst(t *testing.T) {
@@ -24,7 +24,7 @@ func TestJoinedRunsUseEachCounterOnceWithTheirManifestsFirst(t *testing.T) {
 		close(s.gate)
 		r.do(t, func() {
 			for _, counter := range []uint32{0, 2, 5} { // 4 was sealed by the core
-				r.Send(wire.Datagram{Run: &wire.Run{Sealer: s, Counter: counter, Messages: stripe}})
+				r.Send(wire.Datagram{Run: &wire.Run{Sealer: s, First: wire.Header{Counter: counter}, Messages: stripe}})
 			}
 		})
 		for _, want := range []string{"0 *wire.Manifest", "1 *wire.Manifest", "2 *wire.Shred", "3 *wire.Shred", "5 *wire.Manifest", "6 *wire.Shred"} {

@@ -74,7 +74,7 @@ func joined(entries []entry) int {
 	n, datagrams := 1, len(first.Messages)
 	for ; n < len(entries); n++ {
 		next := &entries[n].run
-		if next.Sealer != first.Sealer || next.Counter != first.Counter+uint32(datagrams) {
+		if next.Sealer != first.Sealer || next.First.Counter != first.First.Counter+uint32(datagrams) {
 			break
 		}
 		if datagrams += len(next.Messages); datagrams-(n+1) > udp.MaxRun { // but for a manifest each
@@ -87,7 +87,7 @@ func joined(entries []entry) int {
 // sealJoined seals the manifests of some runs first, and then the rest. The kernel takes only datagrams of one size as
 // one packet, so a manifest between two stripes costs a packet. The counters rise in the new order.
 func (k *packer) sealJoined(entries []entry) {
-	counter := entries[0].run.Counter
+	counter := entries[0].run.First.Counter
 	for _, manifests := range [...]bool{true, false} {
 		for i := range entries {
 			for _, m := range entries[i].run.Messages {
@@ -101,9 +101,8 @@ func (k *packer) sealJoined(entries []entry) {
 }
 
 func (k *packer) seal(e *entry, counter uint32, m wire.Message) {
-	at := len(k.bytes)
-	k.bytes = e.run.Sealer.AppendSealed(k.bytes, counter, e.run.Lag, m)
-	k.list = append(k.list, wire.Datagram{
-		Addr: e.Addr, Local: e.Local, Size: len(k.bytes) - at, Bytes: k.bytes[at:], Tag: wire.Tag{Class: e.Tag.Class, Block: e.Tag.Block},
-	})
+	at, h := len(k.bytes), e.run.First
+	h.Counter = counter
+	k.bytes = e.run.Sealer.AppendSealed(k.bytes, h, m)
+	k.list = append(k.list, wire.Datagram{Addr: e.Addr, Local: e.Local, Size: len(k.bytes) - at, Bytes: k.bytes[at:], Tag: e.Tag.Of(m)})
 }

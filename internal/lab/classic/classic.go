@@ -68,8 +68,10 @@ func (s *strategy) Handle(from *peer.Peer, m wire.Message) {
 	case *wire.Manifest:
 		s.onManifest(m)
 	case *wire.Shred:
-		if t := s.blocks[m.Block]; t != nil && t.parts != nil && t.parts.Missing() > 0 && t.parts.Add(from, int(m.Index), m.Data) == assembly.Added {
-			t.progress, s.last = s.Env.Now(), s.Env.Now()
+		for t := s.blocks[m.Block]; m != nil && t != nil && t.parts != nil && t.parts.Missing() > 0; m = m.Next {
+			if t.parts.Add(from, int(m.Index), m.Data) == assembly.Added {
+				t.progress, s.last = s.Env.Now(), s.Env.Now()
+			}
 		}
 	}
 }

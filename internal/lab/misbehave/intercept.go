@@ -17,6 +17,22 @@ func Intercept(link *uplink.Scheduler, alter func(to *peer.Peer, m wire.Message)
 		}
 		return seal(to, m, buf)
 	}
+	sealLater := link.SealLater
+	if sealLater == nil {
+		return
+	}
+	link.SealLater = func(to *peer.Peer, run *wire.Run) (wire.Datagram, bool) {
+		kept := run.Messages[:0]
+		for _, m := range run.Messages {
+			if m = alterEach(to, m, alter); m != nil {
+				kept = append(kept, m)
+			}
+		}
+		if run.Messages = kept; len(kept) == 0 {
+			return wire.Datagram{}, false
+		}
+		return sealLater(to, run)
+	}
 }
 
 // alterEach shows alter a message, or each message of a bundle.

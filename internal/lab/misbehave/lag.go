@@ -43,6 +43,12 @@ func (l lyingIdentity) Handshake(initiator bool) session.Handshake {
 func (l lyingHandshake) Cipher() session.Cipher { return lyingCipher{l.Handshake.Cipher(), l.filter} }
 
 func (l lyingCipher) Seal(h session.Header, m wire.Message, buf []byte) wire.Datagram {
+	return l.Cipher.Seal(l.told(h), m, buf)
+}
+
+func (l lyingCipher) SealLater(h session.Header, run *wire.Run) { l.Cipher.SealLater(l.told(h), run) }
+
+func (l lyingCipher) told(h session.Header) session.Header {
 	if manner := l.filter.manner.Load(); manner != nil && l.filter.mute.Load() {
 		switch manner.ClaimLag {
 		case scenario.NoLag:
@@ -51,5 +57,5 @@ func (l lyingCipher) Seal(h session.Header, m wire.Message, buf []byte) wire.Dat
 			h.Lag = math.MaxUint8
 		}
 	}
-	return l.Cipher.Seal(h, m, buf)
+	return h
 }

@@ -8,7 +8,8 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// tap is a node's session.Crypto. It shows a Listener each message that is sealed or opened.
+// tap is a node's session.Crypto. It shows a Listener each message that is sealed or opened,
+// but only the first of the shreds of one block that come together.
 type tap struct {
 	session.Crypto
 	listener *Listener
@@ -43,11 +44,22 @@ func (t tappedHandshake) Cipher() session.Cipher {
 }
 
 func (t *tappedCipher) Seal(h session.Header, m wire.Message, buf []byte) wire.Datagram {
+	t.note(m)
+	return t.Cipher.Seal(h, m, buf)
+}
+
+func (t *tappedCipher) SealLater(h session.Header, run *wire.Run) {
+	for _, m := range run.Messages {
+		t.note(m)
+	}
+	t.Cipher.SealLater(h, run)
+}
+
+func (t *tappedCipher) note(m wire.Message) {
 	var room [1]wire.Message // most datagrams need no more
 	for _, sent := range wire.AppendMessages(room[:0], m) {
 		t.listener.sent(t.peer, sent)
 	}
-	return t.Cipher.Seal(h, m, buf)
 }
 
 func (t *tappedCipher) Open(h session.Header, d wire.Datagram) (*wire.Contents, error) {

@@ -56,7 +56,7 @@ func BenchmarkCostRebuild(b *testing.B) {
 			b.StopTimer()
 			buffer := s.Buffer(h)
 			for i := range coded.Layout.Data {
-				buffer.Put(2*i+1, coded.Shreds[2*i+1], coded.Digest(2*i+1))
+				buffer.Put(2*i+1, coded.Shreds[2*i+1], coded.Digest(2*i+1), block.Digest{})
 				buffer.Check()
 			}
 			b.StartTimer()

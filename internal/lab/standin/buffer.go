@@ -59,7 +59,7 @@ func (b *buffer) Shred(index int) []byte {
 	return coded.Shreds[index]
 }
 
-func (b *buffer) Put(index int, data []byte, digest block.Digest) {
+func (b *buffer) Put(index int, data []byte, digest, _ block.Digest) {
 	// Equal looks at the addresses first.
 	if digest == b.block.body.Digest(index) && bytes.Equal(data, b.Shred(index)) {
 		b.good[b.waiting] = true

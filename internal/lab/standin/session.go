@@ -150,3 +150,9 @@ func (g *greeting) Read(message []byte) ([]byte, error) {
 
 func (g *greeting) Remote() session.Remote { return g.remote }
 func (g *greeting) Cipher() session.Cipher { return g.endpoint }
+
+// SealLater is never called, since a simulated host takes no runs.
+func (*endpoint) SealLater(session.Header, *wire.Run) { panic("a stand-in has no bytes to seal") }
+
+// Decrypt leaves all to Open.
+func (*endpoint) Decrypt(session.Header, []byte) (text []byte, authentic bool) { return nil, false }

@@ -54,7 +54,7 @@ func TestRebuildNeedsEnoughRightShreds(t *testing.T) {
 				buffer := s.Buffer(h)
 				for i, data := range c.shreds {
 					if data != nil {
-						buffer.Put(i, data, coded.Digest(i))
+						buffer.Put(i, data, coded.Digest(i), block.Digest{})
 						buffer.Check()
 					}
 				}

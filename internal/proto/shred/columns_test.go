@@ -39,7 +39,7 @@ func newPartly(size, beta int, missing float64) partly {
 // put gives a buffer so many shreds from one on.
 func (p partly) put(b shred.Buffer, first, count int) shred.Buffer {
 	for i := first; i < first+count; i++ {
-		b.Put(i, p.coded.Shreds[i], p.coded.Digest(i))
+		b.Put(i, p.coded.Shreds[i], p.coded.Digest(i), block.Digest{})
 		b.Check()
 	}
 	return b

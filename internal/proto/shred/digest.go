@@ -6,6 +6,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/parallel"
 	"github.com/larkcast/larkcast/internal/proto/shred/sha16"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // Batch is how many shreds are hashed together.
@@ -48,6 +49,27 @@ func fillDigestsFrom(next int, digests []block.Digest, shred func(index int) []b
 		found := digestsOf(shreds[:count])
 		for i, index := range indexes[:count] {
 			digests[index] = found[i]
+		}
+	}
+}
+
+// HashAhead works out the digests of the full shreds among datagrams that have been opened, so that no Check need.
+func HashAhead(batch []wire.Datagram) {
+	var (
+		shreds [Batch]*wire.Shred
+		data   [Batch][]byte
+	)
+	for len(batch) > 0 {
+		n := 0
+		for ; len(batch) > 0 && n < Batch; batch = batch[1:] {
+			if o := batch[0].Opened; o != nil && o.Shred.Data != nil {
+				shreds[n], data[n] = &o.Shred, o.Shred.Data
+				n++
+			}
+		}
+		digests := digestsOf(data[:n])
+		for i, s := range shreds[:n] {
+			s.Digest = digests[i]
 		}
 	}
 }

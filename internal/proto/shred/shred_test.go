@@ -40,7 +40,7 @@ func rebuild(h *block.Header, coded *shred.Coded, shreds [][]byte) *shred.Body {
 	b := shred.NewBuffer(h)
 	for i, data := range shreds {
 		if data != nil {
-			b.Put(i, data, coded.Digest(i))
+			b.Put(i, data, coded.Digest(i), block.Digest{})
 			b.Check()
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 )
 
@@ -43,7 +44,7 @@ func BenchmarkEnds(b *testing.B) {
 					buffer := shred.NewBuffer(h)
 					for i, data := range held {
 						if data != nil {
-							buffer.Put(i, data, coded.Digest(i))
+							buffer.Put(i, data, coded.Digest(i), block.Digest{})
 							buffer.Check()
 						}
 					}

@@ -70,16 +70,29 @@ func (c *coder) keep(n int) []byte {
 
 // fixed codes an array of bytes.
 func (c *coder) fixed(b []byte) {
-	switch c.direction {
-	case measuring:
-		c.size, c.owed = c.size+c.owed+len(b), 0
-	case writing:
-		for ; c.owed > 0; c.owed-- {
-			c.buf = append(c.buf, 0)
-		}
-		c.buf = append(c.buf, b...)
-	case reading:
+	if c.direction == measuring {
+		c.measure(len(b))
+	} else {
+		c.move(b)
+	}
+}
+
+func (c *coder) measure(n int) { c.size, c.owed = c.size+c.owed+n, 0 }
+
+// move is the part of fixed that is too long to be inlined.
+func (c *coder) move(b []byte) {
+	if c.direction == reading {
 		copy(b, c.take(len(b)))
+		return
+	}
+	c.settle()
+	c.buf = append(c.buf, b...)
+}
+
+// settle writes the bytes that are owed.
+func (c *coder) settle() {
+	for ; c.owed > 0; c.owed-- {
+		c.buf = append(c.buf, 0)
 	}
 }
 
@@ -96,10 +109,15 @@ func (c *coder) bytes(b *[]byte) {
 
 // text codes a string behind its length. Reading copies it.
 func (c *coder) text(s *string) {
-	b := []byte(*s)
-	c.bytes(&b)
-	if c.direction == reading {
-		*s = string(b)
+	n := uint16(len(*s))
+	varint(c, &n)
+	switch c.direction {
+	case measuring:
+		c.measure(len(*s))
+	case writing:
+		c.buf = append(c.buf, *s...)
+	case reading:
+		*s = string(c.take(int(n)))
 	}
 }
 
@@ -198,11 +216,20 @@ func u32[T ~uint32](c *coder, v *T) { integer(c, v, 4) }
 func u64[T ~uint64](c *coder, v *T) { integer(c, v, 8) }
 
 func integer[T unsigned](c *coder, v *T, width int) {
-	var b [8]byte
-	binary.BigEndian.PutUint64(b[:], uint64(*v))
-	c.fixed(b[8-width:])
-	if c.direction == reading {
-		*v = T(binary.BigEndian.Uint64(b[:]))
+	switch c.direction {
+	case measuring:
+		c.measure(width)
+	case writing:
+		c.settle()
+		for shift := 8 * (width - 1); shift >= 0; shift -= 8 {
+			c.buf = append(c.buf, byte(uint64(*v)>>shift))
+		}
+	case reading:
+		var n uint64
+		for _, b := range c.take(width) {
+			n = n<<8 | uint64(b)
+		}
+		*v = T(n)
 	}
 }
 

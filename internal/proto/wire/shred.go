@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
@@ -37,20 +38,26 @@ func (m *Shred) readFull(b []byte) bool {
 	return true
 }
 
-// FullShredData returns the data of a payload that is one Shred of the greatest length, or else nil.
-func FullShredData(payload []byte) []byte {
-	var s Shred
-	s.readFull(payload)
-	return s.Data
-}
-
-// digests codes a list of them, and measures one without a walk.
+// digests is list for them, in one piece. A manifest has two dozen.
 func (c *coder) digests(all *[]block.Digest) {
-	if c.direction != measuring {
-		list(c, all, func(c *coder, d *block.Digest) { c.fixed(d[:]) })
-		return
-	}
+	const size = len(block.Digest{})
 	n := uint16(len(*all))
 	varint(c, &n)
-	c.size += len(*all) * len(block.Digest{})
+	switch c.direction {
+	case measuring:
+		c.measure(len(*all) * size)
+	case writing:
+		at := len(c.buf)
+		c.buf = slices.Grow(c.buf, len(*all)*size)[:at+len(*all)*size]
+		for i, d := range *all {
+			*(*block.Digest)(c.buf[at+i*size:]) = d
+		}
+	case reading:
+		if b := c.take(int(n) * size); !c.failed && n > 0 {
+			*all = make([]block.Digest, n)
+			for i := range *all {
+				(*all)[i] = block.Digest(b[i*size:])
+			}
+		}
+	}
 }

@@ -66,8 +66,19 @@ type Shred struct {
 	Block block.Ref
 	Index uint16
 	Data  []byte
-	// Digest is that of Data if this node has worked it out, or else zero. It does not travel.
+
+	// These do not travel. Digest is that of Data if this node has worked it out, or else zero. Next is a shred of the same
+	// block that came right behind this one from the same peer. It is no message of its own: whoever takes one takes them all.
 	Digest block.Digest
+	Next   *Shred
+}
+
+// Count returns how many shreds have come with m, itself included.
+func (m *Shred) Count() (n int) {
+	for ; m != nil; m = m.Next {
+		n++
+	}
+	return n
 }
 
 // Ack acknowledges a stripe that was handed over with a subtree.
@@ -147,7 +158,7 @@ func (m *Manifest) code(c *coder) {
 
 func (m *Shred) code(c *coder) {
 	if c.direction == reading {
-		m.Digest = block.Digest{}
+		m.Digest, m.Next = block.Digest{}, nil
 	}
 	u64(c, &m.Block)
 	u16(c, &m.Index)

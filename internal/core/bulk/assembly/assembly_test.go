@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/shred"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 type sample struct {
@@ -46,7 +48,7 @@ func (s *sample) fill(a *assembly.Assembly, skip int) {
 		}
 		a.AddProof(s.coded.Prove(s.header, stripe))
 		for i, end := a.Layout.Span(stripe); i < end; i++ {
-			a.Stage(from, i, s.coded.Shreds[i], nil)
+			a.Stage(from, &wire.Shred{Index: uint16(i), Data: s.coded.Shreds[i]}, nil, nil)
 		}
 		a.Check()
 	}
@@ -82,18 +84,18 @@ func TestFalseShredsInABatchCostOnlyTheirSender(t *testing.T) {
 			a.AddProof(s.coded.Prove(s.header, stripe))
 			first, end := a.Layout.Span(stripe)
 			var added assembly.Mask
-			note := func(_ *peer.Peer, index int) { added |= 1 << (index - first) }
+			note := func(_ *peer.Peer, _ int, shreds assembly.Mask) { added |= shreds }
 			for i := first; i < end-1; i++ {
 				if i == first+place {
-					a.Stage(liar, i, s.coded.Shreds[i+1], note)
+					a.Stage(liar, &wire.Shred{Index: uint16(i), Data: s.coded.Shreds[i+1]}, nil, note)
 				} else {
-					a.Stage(honest, i, s.coded.Shreds[i], note)
+					a.Stage(honest, &wire.Shred{Index: uint16(i), Data: s.coded.Shreds[i]}, nil, note)
 				}
 			}
 			if a.Verified() != 0 || a.Serves(stripe) != 0 || added != 0 {
 				t.Fatal("a shred counted before its check")
 			}
-			a.Stage(honest, first+place, s.coded.Shreds[first+place], note) // while the false one holds its place
+			a.Stage(honest, &wire.Shred{Index: uint16(first + place), Data: s.coded.Shreds[first+place]}, nil, note) // while the false one holds its place
 			if want := a.Whole(stripe) >> 1 &^ (1 << place); a.Serves(stripe) != want || added != want {
 				t.Fatalf("with a false shred at %d it serves %b, and has reported %b", place, a.Serves(stripe), added)
 			}
@@ -143,5 +145,30 @@ func BenchmarkAssemble(b *testing.B) {
 				s.fill(s.start(), skip)
 			}
 		})
+	}
+}
+
+func TestShredsThatComeTogetherAreReportedByStripe(t *testing.T) {
+	s := newSample(1_500_000)
+	a, from := s.start(), new(peer.Peer)
+	var chain *wire.Shred
+	for _, i := range slices.Backward([]int{0, 1, 5, 3, 16, 17, a.Layout.Total, 1}) {
+		chain = &wire.Shred{Index: uint16(i), Data: s.coded.Shreds[i%a.Layout.Total], Next: chain}
+	}
+	chain.Next.Digest = s.coded.Digest(2) // as if it had been found false ahead
+	a.AddProof(s.coded.Prove(s.header, 0))
+	a.AddProof(s.coded.Prove(s.header, 1))
+	var reports [][2]int
+	note := func(_ *peer.Peer, stripe int, shreds assembly.Mask) {
+		reports = append(reports, [2]int{stripe, int(shreds)})
+	}
+	for chain != nil {
+		_, _, rest := a.Leading(chain)
+		a.Stage(from, chain, rest, note)
+		chain, *from = rest, peer.Peer{} // which lifts the ban
+	}
+	a.Check()
+	if want := [][2]int{{0, 0b100001}, {0, 0b1000}, {1, 0b11}, {0, 0b10}}; !slices.Equal(reports, want) {
+		t.Errorf("it has reported %b, not %b", reports, want)
 	}
 }

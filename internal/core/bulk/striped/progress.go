@@ -33,13 +33,13 @@ type progress struct {
 	earliest env.Time
 }
 
-func (p *progress) add(now env.Time, stripe int) {
+func (p *progress) add(now env.Time, stripe, shreds int) {
 	for range min(int(now/tick-p.latest/tick), len(p.recent)) {
 		copy(p.recent[1:], p.recent[:])
 		p.recent[0] = 0
 	}
-	p.recent[0]++
-	p.shreds++
+	p.recent[0] += shreds
+	p.shreds += shreds
 	p.latest = now
 	if (stripe+1)*p.layout.StripeLen >= p.layout.Data*9/10 {
 		p.tail = min(p.tail, now)

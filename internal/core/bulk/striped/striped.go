@@ -109,16 +109,19 @@ func (s *strategy) Handle(from *peer.Peer, m wire.Message) {
 
 func (s *strategy) onShred(from *peer.Peer, m *wire.Shred) {
 	_, down := s.Uplink.Rates()
-	s.intake.add(s.Env.Now(), len(m.Data), down)
+	n := m.Count() // which all have one length
+	s.intake.add(s.Env.Now(), n*len(m.Data), down)
 	if s.staging == nil || s.staging.ref != m.Block {
 		s.Settle()
 		s.staging = s.flights[m.Block]
 	}
 	if s.staging == nil {
-		s.Env.Count("drop_shred_of_unknown_block")
+		s.Env.Add("drop_shred_of_unknown_block", n)
 		return
 	}
-	s.staging.onShred(from, m)
+	for f := s.staging; m != nil; {
+		m = f.onShreds(from, m)
+	}
 }
 
 func (s *strategy) Settle() {

@@ -146,8 +146,14 @@ func (e *Estimator) Sent(bytes int) {
 
 // Received is told of each authentic datagram's bytes on the wire, before its message is handled.
 func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, waited time.Duration) {
+	e.ReceivedRun(from, carrier, 1, bytes, waited)
+}
+
+// ReceivedRun is Received for n datagrams that have come together, of which the last has the peer's Counter.
+// If they are several, no gap lies before or among them.
+func (e *Estimator) ReceivedRun(from *peer.Peer, carrier wire.Type, n, bytes int, waited time.Duration) {
 	e.received += bytes
-	e.noteArrival(from, carrier, bytes)
+	e.noteArrival(from, carrier, n, bytes)
 	e.heedGuard(e.env.Now()-waited, carrier, bytes)
 	if carrier.Family() == wire.FamilyLink {
 		return // trains overflow queues on purpose
@@ -160,7 +166,7 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, wait
 		e.onFull(&e.down, trainReserve/2)
 	}
 	e.trials.carried(bytes)
-	e.sampleArrival(from, bytes, e.env.Now()-waited)
+	e.sampleArrival(from, n, bytes, e.env.Now()-waited)
 	e.carried(&e.down, bytes*int(1+min(from.Skipped, fullSay)))
 }
 

@@ -160,7 +160,7 @@ func (t *turn) count(m *wire.Arrivals) bool {
 }
 
 // sampleArrival takes a datagram, and those that its sender's counter shows to be missing before it.
-func (e *Estimator) sampleArrival(from *peer.Peer, bytes int, at env.Time) {
+func (e *Estimator) sampleArrival(from *peer.Peer, n, bytes int, at env.Time) {
 	in, lost := &e.flows.Of(from).in, 0
 	// An older gap may be from any time. On a node that lags, it is the socket that has overflowed.
 	if at-in.at < witnessHalfLife && from.Skipped > 0 && !e.lagging() {
@@ -171,8 +171,8 @@ func (e *Estimator) sampleArrival(from *peer.Peer, bytes int, at env.Time) {
 	}
 	late := min(lost, int(e.overtaken))
 	lost, e.overtaken = lost-late, e.overtaken-float64(late)
-	s := sample{e.down.offer(at, bytes, e.down.pace(at)), 1 + lost, lost}
-	s.bytes *= s.sent
+	s := sample{e.down.offer(at, bytes, e.down.pace(at)), n + lost, lost}
+	s.bytes *= 1 + lost
 	in.exchanged(at, s.sent)
 	if in.add(s); !e.down.add(s) {
 		return

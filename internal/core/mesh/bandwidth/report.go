@@ -22,8 +22,8 @@ type unreported struct {
 	overcounted int
 }
 
-// noteArrival adds the peer's latest datagram to what it will be told.
-func (e *Estimator) noteArrival(from *peer.Peer, carrier wire.Type, bytes int) {
+// noteArrival adds the peer's latest n datagrams to what it will be told.
+func (e *Estimator) noteArrival(from *peer.Peer, carrier wire.Type, n, bytes int) {
 	u, now := &e.flows.Of(from).unreported, e.env.Now()
 	if from.Overtaken {
 		if i, found := slices.BinarySearch(u.missing, from.Counter); found {
@@ -33,11 +33,12 @@ func (e *Estimator) noteArrival(from *peer.Peer, carrier wire.Type, bytes int) {
 		}
 		return
 	}
-	gap := from.Counter - min(from.Skipped, maxMissing)
+	first := from.Counter - uint32(n-1)
+	gap := first - min(from.Skipped, maxMissing)
 	if u.first == u.next || gap != u.next || now-u.since > memory || len(u.missing) > maxMissing || carrier == wire.TypeTrain {
 		*u = unreported{first: gap, since: now, urgent: u.urgent, overcounted: u.overcounted}
 	}
-	for ; gap < from.Counter; gap++ {
+	for ; gap < first; gap++ {
 		u.missing = append(u.missing, gap)
 	}
 	u.next, u.crowded = from.Counter+1, u.crowded || e.crowded()

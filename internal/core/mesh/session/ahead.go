@@ -1,68 +1,62 @@
 package session
 
 import (
-	"crypto/sha256"
-	"errors"
+	"time"
 
-	"github.com/larkcast/larkcast/internal/proto/block"
-	"github.com/larkcast/larkcast/internal/proto/shred/sha16"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-var errOtherKeys = errors.New("the datagram was opened with other keys")
+// followTime is how much later than the first a shred may have arrived that is taken along with it.
+// More would hide from the estimator how a slow link spaces datagrams.
+const followTime = time.Millisecond
 
-// OpenAhead does the arithmetic of Open for those datagrams that it can, each in its place of room, and hashes their shreds.
+// OpenAhead does the arithmetic of Open for those datagrams that it can, and notes what it finds in their places of room.
 // It changes nothing in the Layer, so several goroutines may call it at once, while no other method runs.
 // Open still decides on each datagram, and comes to the same end.
 func (l *Layer) OpenAhead(batch []wire.Datagram, room []wire.Opened) {
-	var (
-		shreds [sha16.Lanes][]byte
-		of     [sha16.Lanes]*wire.Opened
-		n      int
-	)
+	var k *keys
 	for i := range batch {
-		if l.openAhead(&batch[i], &room[i]) {
-			if shreds[n], of[n] = wire.FullShredData(room[i].Plain), &room[i]; shreds[n] != nil {
-				n++
-			}
+		d, o := &batch[i], &room[i]
+		h, isData := l.identity.Header(*d)
+		if isData && (k == nil || k.local != h.Index) {
+			k = l.keys[h.Index]
 		}
-		if n == len(shreds) || i == len(batch)-1 {
-			var sums [sha16.Lanes][sha256.Size]byte
-			sha16.Sum(sums[:n], shreds[:n])
-			for j, o := range of[:n] {
-				o.Digest = block.Digest(sums[j][:])
-			}
-			n = 0
+		if !isData || k == nil || !k.window.fresh(h.Counter) {
+			continue
+		}
+		if text, authentic := k.cipher.Decrypt(h, d.Bytes); authentic {
+			o.Set(k, h, text)
+			d.Opened = o
 		}
 	}
 }
 
-func (l *Layer) openAhead(d *wire.Datagram, o *wire.Opened) bool {
-	h, isData := l.identity.Header(*d)
-	k := l.keys[h.Index]
-	if !isData || k == nil || !k.window.fresh(h.Counter) {
-		return false
+// Follow takes the datagrams after the first of a batch, which Open has just accepted, for as long as they only continue its run
+// of shreds. It links their shreds to the first one's, and returns how many they are. Open must not be given those.
+//
+// The first has shown all that Open would find out about them, but that they are authentic and new.
+func (l *Layer) Follow(batch []wire.Datagram) (followers int) {
+	first := &batch[0]
+	last := first.Opened
+	if last == nil || last.Shred.Data == nil {
+		return 0
 	}
-	c, ok := k.cipher.(*noiseCipher)
-	if !ok {
-		return false
+	k := last.By.(*keys)
+	s := k.session
+	if s.Skipped > 0 || s.Overtaken || s.Displaced || wire.Canonical(first.Addr) != k.addr {
+		return 0
 	}
-	copy(o.Nonce[8:], d.Bytes[prefixSize:])
-	plain, err := c.in.Open(o.Room[:0], o.Nonce[:], d.Bytes[headerSize:], d.Bytes[:headerSize])
-	if err != nil {
-		return false
+	for ; followers+1 < len(batch); followers++ {
+		d := &batch[followers+1]
+		o := d.Opened
+		if o == nil || o.By != last.By || uint64(o.Header.Counter) != k.window.next || o.Shred.Data == nil || o.Shred.Block != last.Shred.Block ||
+			d.Addr != first.Addr || (first.Waited-d.Waited).Abs() > followTime {
+			break
+		}
+		k.window.mark(o.Header.Counter)
+		last.Shred.Next, last = &o.Shred, o
 	}
-	o.By, o.Plain, o.Digest, d.Opened = c, plain, block.Digest{}, o
-	return true
-}
-
-func (c *noiseCipher) unpackOpened(o *wire.Opened) (*wire.Contents, error) {
-	if o.By != any(c) {
-		return nil, errOtherKeys
-	}
-	contents, err := c.scratch.parser.Unpack(o.Plain)
-	if err == nil && o.Digest != (block.Digest{}) {
-		contents.Messages[0].(*wire.Shred).Digest = o.Digest
-	}
-	return contents, err
+	s.Counter = last.Header.Counter
+	s.SetLag(time.Duration(last.Header.Lag) * lagUnit)
+	return followers
 }

@@ -52,16 +52,17 @@ type Remote struct {
 }
 
 // Header is the clear part of a data datagram.
-type Header struct {
-	Index   uint32 // the receiver's name for the keys
-	Counter uint32 // never repeated under those keys
-	Lag     uint8  // the sender's, in lagUnits
-}
+type Header = wire.Header
 
 // Cipher protects the messages of one session, in both directions.
 type Cipher interface {
 	// Seal returns a datagram of Envelope bytes more than m. Its Bytes are appended to buf[:0].
 	Seal(h Header, m wire.Message, buf []byte) wire.Datagram
-	// Open returns what a datagram holds. It lasts as long as wire.Parser says.
+	// SealLater makes a run ready for the host to seal. h is the header of its first datagram.
+	SealLater(h Header, run *wire.Run)
+	// Decrypt does the arithmetic of Open in the datagram's own bytes, and returns its text if it is authentic.
+	// Several goroutines may call it at once.
+	Decrypt(h Header, datagram []byte) (text []byte, authentic bool)
+	// Open returns what a datagram holds, and may change its bytes. That lasts as long as they do, and as wire.Parser says.
 	Open(h Header, d wire.Datagram) (*wire.Contents, error)
 }

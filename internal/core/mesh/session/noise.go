@@ -1,8 +1,6 @@
 package session
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -14,6 +12,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"github.com/larkcast/larkcast/internal/proto/gcm"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -28,6 +27,7 @@ const staticContext = "larkcast session key\x00"
 var (
 	noiseSuite     = noise.NewCipherSuite(dh25519{}, noise.CipherAESGCM, noise.HashSHA256)
 	errCertificate = errors.New("the static key is not signed by the node's key")
+	errUnauthentic = errors.New("the datagram is not authentic")
 )
 
 type noiseCrypto struct{}
@@ -36,7 +36,7 @@ type noiseIdentity struct {
 	config       noise.Config
 	certificate  []byte // the Ed25519 key, and its signature on the static key
 	cookieSecret [32]byte
-	scratch      scratch
+	parser       wire.Parser // all sessions share it, so it stays in the cache
 }
 
 func (noiseCrypto) Identity(key ed25519.PrivateKey, prologue []byte, entropy io.Reader) Identity {
@@ -124,49 +124,43 @@ func (h *noiseHandshake) Cipher() Cipher {
 	if !h.initiator {
 		out, in = in, out
 	}
-	return &noiseCipher{out: gcmOf(out), in: gcmOf(in), scratch: &h.id.scratch}
-}
-
-// gcmOf returns the cipher itself, because the library's wrapper allocates for each packet.
-func gcmOf(s *noise.CipherState) cipher.AEAD {
-	key := s.UnsafeKey()
-	return must(cipher.NewGCM(must(aes.NewCipher(key[:]))))
-}
-
-// scratch is the memory that all of a node's sessions work in, which therefore stays in the cache.
-type scratch struct {
-	nonce  [12]byte
-	plain  [wire.MaxDatagram]byte
-	parser wire.Parser
-}
-
-// nonceFor encodes a counter as Noise's AESGCM does.
-func (s *scratch) nonceFor(counter uint32) []byte {
-	binary.BigEndian.PutUint32(s.nonce[8:], counter)
-	return s.nonce[:]
+	// The library's own cipher would allocate for each packet.
+	return &noiseCipher{out: must(gcm.New(out.UnsafeKey())), in: must(gcm.New(in.UnsafeKey())), parser: &h.id.parser}
 }
 
 type noiseCipher struct {
-	out, in cipher.AEAD
-	scratch *scratch
+	out, in *gcm.Key
+	parser  *wire.Parser
 }
 
 func (c *noiseCipher) Seal(h Header, m wire.Message, buf []byte) wire.Datagram {
-	b := binary.BigEndian.AppendUint32(appendPrefix(buf[:0], kindData, h.Index), h.Counter)
-	b = append(b, h.Lag)
-	b = slices.Grow(wire.Append(b, m), tagSize)
-	sealed := c.out.Seal(b[headerSize:headerSize], c.scratch.nonceFor(h.Counter), b[headerSize:], b[:headerSize])
-	b = b[:headerSize+len(sealed)]
+	b := c.AppendSealed(buf[:0], h, m)
 	return wire.Datagram{Size: len(b), Bytes: b}
+}
+
+func (c *noiseCipher) SealLater(h Header, run *wire.Run) { run.Sealer, run.First = c, h }
+
+// AppendSealed implements wire.Sealer.
+func (c *noiseCipher) AppendSealed(b []byte, h Header, m wire.Message) []byte {
+	at := len(b)
+	b = append(binary.BigEndian.AppendUint32(appendPrefix(b, kindData, h.Index), h.Counter), h.Lag)
+	b = slices.Grow(wire.Append(b, m), tagSize)
+	b = b[:len(b)+tagSize]
+	c.out.Seal(b[at:], headerSize, h.Counter)
+	return b
+}
+
+func (c *noiseCipher) Decrypt(h Header, datagram []byte) (text []byte, authentic bool) {
+	return c.in.Open(datagram, headerSize, h.Counter)
 }
 
 func (c *noiseCipher) Open(h Header, d wire.Datagram) (*wire.Contents, error) {
 	if d.Opened != nil {
-		return c.unpackOpened(d.Opened)
+		return c.parser.UnpackOpened(d.Opened)
 	}
-	plain, err := c.in.Open(c.scratch.plain[:0], c.scratch.nonceFor(h.Counter), d.Bytes[headerSize:], d.Bytes[:headerSize])
-	if err != nil {
-		return nil, err
+	text, authentic := c.Decrypt(h, d.Bytes)
+	if !authentic {
+		return nil, errUnauthentic
 	}
-	return c.scratch.parser.Unpack(plain)
+	return c.parser.Unpack(text)
 }

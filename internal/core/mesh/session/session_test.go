@@ -80,7 +80,7 @@ func TestTheLargestMessageFitsAndIsSecret(t *testing.T) {
 		t.Fatalf("sealed %v into %d bytes", ok, d.Size)
 	}
 	b.receive(a.addr, d.Bytes)
-	if clear(d.Bytes); !bytes.Equal(b.got[0].(*wire.Shred).Data, shred.Data) {
+	if !bytes.Equal(b.got[0].(*wire.Shred).Data, shred.Data) {
 		t.Fatal("the message changed")
 	}
 }

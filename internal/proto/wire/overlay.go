@@ -47,7 +47,7 @@ type ClaimFlags uint16
 const (
 	Reachable      ClaimFlags = 1 << iota // strangers can open a session with the sender
 	Settled                               // it has finished joining
-	Crowded                               // it is near its limit of sessions
+	Crowded                               // it has many sessions, and asks the receiver to prefer others
 	Keep                                  // it has the receiver in its table
 	Undecided                             // its network is too small to tell whether it is reachable, so try it
 	WasReachable                          // it knew the receiver's last run, as reachable at the same address

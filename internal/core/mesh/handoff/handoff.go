@@ -89,6 +89,7 @@ func (h *Handoff) next() {
 		h.work.Abandoned()
 		return
 	}
+	to.Handed++
 	try := len(h.tried)
 	h.tried, h.attempts = append(h.tried, to), append(h.attempts, attempt{})
 	h.enter(Queued, to)

@@ -23,7 +23,7 @@ type claims struct {
 func (o *Overlay) claimsFor(c *contact) wire.Claims {
 	told := o.claims.Claims
 	told.Flags |= flagIf(o.Reachable(), wire.Reachable) | flagIf(o.join.settled, wire.Settled) |
-		flagIf(len(o.roster.items) > crowdedSessions, wire.Crowded) | flagIf(o.reach.undecided(), wire.Undecided) | c.past
+		flagIf(o.crowdedFor(c), wire.Crowded) | flagIf(o.reach.undecided(), wire.Undecided) | c.past
 	told.Flags |= flagIf(o.reach.openToNewPorts(), wire.NewPorts) | flagIf(o.puncher.claimed, wire.Punchable)
 	told.Flags |= flagIf(o.transport.uplink.Congestion().Guarded, wire.Guarded)
 	// A node that is dialed for the table is told so at once, which saves a second ping.
@@ -139,6 +139,7 @@ func (o *Overlay) believe(c *contact, told wire.Claims) {
 	o.reach.onAdvertised(c, told.Addr)
 	c.flags, c.run, c.introduced = told.Flags, told.Run, true
 	o.callers.revise(c)
+	o.reviseGuest(c)
 	o.compareDigest(c, told.Digest)
 	o.live.heedReports(told.Silent)
 }

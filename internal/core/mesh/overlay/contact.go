@@ -42,6 +42,7 @@ type contact struct {
 	dialed     bool            // this node opened the session
 	expected   bool            // it is at a bootstrap or lost address, or its last run could be dialed there
 	chosen     bool
+	guest      bool   // it has one of the guests' places
 	picked     bool   // what plan is about to set chosen to
 	toldKeep   bool   // the last claims sent to it had wire.Keep
 	wasFit     bool   // what fit said when it was last looked at
@@ -189,6 +190,7 @@ func (h host) Closed(s *session.Session) {
 	if h.private(c) {
 		h.pickPrivatePeers()
 	}
+	h.reviseGuest(c)
 	h.closed(&c.Peer)
 }
 

@@ -243,8 +243,8 @@ func (f *finder) sample(m *wire.Find, eligible func(*contact) bool) []*contact {
 		if c := pool[(start+i)%len(pool)]; eligible(c) {
 			p := c.option(f.env.Now())
 			p.luck, p.favour = float32(1/f.env.Rand.ExpFloat64()), 1
-			if c.flags.Has(wire.Crowded) {
-				p.favour = crowdedWeight
+			if p.standing == crowded {
+				p.standing, p.favour = sound, crowdedWeight
 			}
 			options = append(options, p)
 		}

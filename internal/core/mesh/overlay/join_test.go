@@ -104,6 +104,12 @@ func TestALargeNetwork(t *testing.T) {
 	})
 
 	t.Run("fills its cells with different, mostly fast nodes", func(t *testing.T) {
+		for range 10 {
+			for _, node := range n.nodes {
+				node.useEveryCell(fullUse)
+			}
+			n.run(time.Second)
+		}
 		keepers := map[ident.ID]float64{}
 		for _, node := range n.nodes {
 			for _, c := range node.cells.all {

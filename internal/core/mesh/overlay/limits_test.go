@@ -91,7 +91,7 @@ func TestACellTakesFewContactsFromOnePublicSubnet(t *testing.T) {
 		for i := range options {
 			options[i].subnet = session.SubnetOf(netip.MustParseAddrPort(addr))
 		}
-		if got := award(options, 0, 12, fast); got != want {
+		if got := award(options, 0, wholeQuota, 12, fast); got != want {
 			t.Errorf("%s got %d places, not %d", addr, got, want)
 		}
 	}

@@ -106,8 +106,10 @@ func (o *Overlay) IsOwn(addr netip.AddrPort) bool {
 func (o *Overlay) FoundAt(addr netip.AddrPort) ident.Key { return o.dialer.foundAt[addr] }
 
 // frugal reports whether the node puts off the search for more and better contacts than a broadcast needs. A roll
-// call dials every address that such a search brings, and a node that lags has no time for the handshakes.
-func (o *Overlay) frugal() bool { return o.roll.Open() || o.env.Lag() >= rollcall.HeavyLag }
+// call dials every address that such a search brings, and a node that lags has no time for the handshakes, nor a full link room.
+func (o *Overlay) frugal() bool {
+	return o.roll.Open() || o.env.Lag() >= rollcall.HeavyLag || o.neighbourLag.QueueDelay() > 0
+}
 
 // RollHeldBack reports whether some nodes have yet to be dialed because this one is short of CPU.
 func (o *Overlay) RollHeldBack() bool { return o.roll.HeldBack() }

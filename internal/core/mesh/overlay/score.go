@@ -23,7 +23,7 @@ const (
 	// A contact in the table counts incumbency times, and up to twice that once it is longLived.
 	incumbency = 1.5
 	longLived  = 10 * time.Minute
-	// crowdedWeight steers newcomers away from a node with many sessions.
+	// crowdedWeight has a crowded node named less often.
 	crowdedWeight = 0.1
 )
 
@@ -47,6 +47,7 @@ type standing uint8
 const (
 	unfit standing = iota
 	unsettled
+	crowded // it has asked this node to prefer others
 	sound
 )
 
@@ -67,14 +68,15 @@ func (c *contact) option(now env.Time) option {
 	favour := score * score * (1 + min(1, float64(now-c.opened)/float64(longLived)))
 	if c.chosen {
 		favour *= incumbency
-	} else if c.flags.Has(wire.Crowded) {
-		favour *= crowdedWeight
 	}
 	p := option{contact: c, subnet: c.subnet, standing: sound, favour: float32(favour), speed: c.speed, luck: c.luck, rtt: c.RTT}
-	if !c.fit(now) {
+	switch {
+	case !c.fit(now):
 		p.standing = unfit
-	} else if !c.flags.Has(wire.Settled) {
+	case !c.flags.Has(wire.Settled):
 		p.standing = unsettled
+	case c.flags.Has(wire.Crowded):
+		p.standing = crowded
 	}
 	return p
 }
@@ -116,21 +118,21 @@ func rank(options []option, score func(*option) float32) {
 	})
 }
 
-// perSubnet is how many places in one cell a public subnet can take.
+// perSubnet is how many places in one cell a public subnet can take. It never takes all of several.
 const perSubnet = 2
 
-// award fills the places from taken up to quota with the best of the other options, and returns how
+// award fills the places from taken up to upTo, of a cell's quota, with the best of the other options, and returns how
 // many places are taken then. Those that hold a place are at the front.
-func award(options []option, taken, quota int, score func(*option) float32) int {
+func award(options []option, taken, upTo, quota int, score func(*option) float32) int {
 	rank(options[taken:], score)
-	for i := taken; i < len(options) && taken < quota; i++ {
+	for i := taken; i < len(options) && taken < upTo; i++ {
 		rivals := 0
 		for _, p := range options[:taken] {
 			if p.subnet != 0 && p.subnet == options[i].subnet {
 				rivals++
 			}
 		}
-		if rivals < perSubnet {
+		if rivals < min(perSubnet, (quota+1)/2) {
 			options[taken], options[i] = options[i], options[taken]
 			taken++
 		}

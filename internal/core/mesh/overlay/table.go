@@ -106,5 +106,6 @@ func (o *Overlay) setChosen(c *contact, chosen bool) {
 	} else {
 		o.table.remove(c.ID.Top())
 	}
+	o.reviseGuest(c)
 	o.table.version++
 }

@@ -59,3 +59,11 @@ func (p *Peer) Repay() {
 		p.Budget.out.Refund(float64(due))
 	}
 }
+
+// Forgive gives back the tokens of all requests that the peer has left unanswered, since no link has lost them.
+func (p *Peer) Forgive() {
+	if p.owed > 0 {
+		p.Budget.out.Refund(float64(p.owed))
+		p.owed = 0
+	}
+}

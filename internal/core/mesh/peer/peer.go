@@ -58,6 +58,8 @@ type Peer struct {
 	NeighbourLag *NeighbourLag
 	// Budget is the same for all of them too.
 	Budget *Budget
+	// Handed counts the pieces of work that the peer was given, since the overlay last looked.
+	Handed uint32
 	// Replies belongs to the uplink's scheduler.
 	Replies env.Bucket
 

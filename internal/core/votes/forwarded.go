@@ -14,8 +14,13 @@ const recentPeriods = pollPeriods + 2
 // recalls reports whether a tally is a poll that shows a period out of turn: one with votes that did not get out, or one beside it.
 // Its sender was cut off then or did not run, so it does not vouch for the period.
 func (w *window) recalls(tally *wire.VoteTally, period uint64) bool {
+	return tally.Poll && !w.recent(period)
+}
+
+// recent reports whether usual polls may still show a period.
+func (w *window) recent(period uint64) bool {
 	_, end := w.periods()
-	return tally.Poll && period < end-min(end, recentPeriods)
+	return period >= end-min(end, recentPeriods)
 }
 
 // forwarded is the censuses of periods before the node's start that peers' polls have recalled. The node recalls them in its own polls,

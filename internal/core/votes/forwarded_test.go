@@ -154,3 +154,33 @@ func TestVotesThatDieWithTheOnlySentryAreReported(t *testing.T) {
 		restartCutOffSentry(t, lives)
 	}
 }
+
+// The contacts vouch for the voter's periods, so it has nothing to recall until it meets the others.
+func TestVotesThatDieWithTheContactsOnTheirSideOfACutAreReported(t *testing.T) {
+	t.Parallel()
+	for _, othersRate := range []int{0, 10, 50} {
+		w := newWorld(t, 7, 0)
+		voter, contacts, others := w.nodes[0], w.nodes[1:3], w.nodes[3:]
+		w.run(retention + Window)
+		w.part(w.nodes[:3])
+		var cast []string
+		for range 20 {
+			cast = append(cast, w.vote(w.nodes[:1], 100, 100*time.Millisecond)...)
+			w.vote(others, 10*othersRate, 100*time.Millisecond)
+		}
+		w.run(3 * retention)
+		for _, n := range contacts {
+			n.start()
+		}
+		for _, n := range w.nodes[1:] { // nobody polls the voter, as behind NAT
+			n.Contacts = slices.DeleteFunc(n.Contacts, func(p *peer.Peer) bool { return p == n.view[voter] })
+		}
+		w.part(nil)
+		w.run(tellingTime)
+		for _, n := range others {
+			if lost := n.expectTold(cast); lost != len(cast) || n.missed != lost {
+				t.Errorf("%d votes were lost, and readers were told of %d", lost, n.missed)
+			}
+		}
+	}
+}

@@ -35,8 +35,8 @@ const (
 	Unknown
 )
 
-// reporter tells readers of losses. The counters take a vote as lost at the end of the grace, but it may still be queued or owed.
-// So the reporter holds each loss back until its votes can no longer be delivered, and takes off those that are.
+// reporter tells readers of losses. The counters take a vote as lost at the end of the grace, but it may still be queued, or be
+// fetched while peers keep it. So the reporter holds each loss back until then, and takes off the votes that are delivered.
 //
 // Invariant: each period of the run is either vouched for by a peer's count, or reported as Unknown.
 type reporter struct {
@@ -60,10 +60,12 @@ type lossKey struct {
 	early  bool
 }
 
-// heldLoss is a Loss whose votes are in the slots from first to last.
+// heldLoss is a Loss whose votes are in the slots up to last.
 type heldLoss struct {
 	Loss
-	first, last uint64
+	last uint64
+	// until ends the wait for that slot, if the clock is set back.
+	until env.Time
 }
 
 type sweep struct {
@@ -77,9 +79,9 @@ func newReporter(w *window, missed func(Loss)) *reporter {
 
 func (r *reporter) early(index uint64) bool { return index < r.window.start()>>slotBits }
 
-// lost notes votes of the slots from first to last, which are of one period. The report covers the whole period,
+// lost notes votes of the slots of one period, up to last. The report covers the whole period,
 // since peers' totals do: too high a count in one slot can stand in for a loss in another.
-func (r *reporter) lost(first, last uint64, votes int) {
+func (r *reporter) lost(last uint64, votes int) {
 	if votes <= 0 {
 		return
 	}
@@ -89,7 +91,7 @@ func (r *reporter) lost(first, last uint64, votes int) {
 		votes, s.overReported = -s.overReported, 0
 		s.reported += votes
 		loss := Loss{Kind: Lost, Votes: votes, From: timeOfPeriod(period), To: timeOfPeriod(period+1) - 1, Early: r.early(last)}
-		r.hold(period, heldLoss{loss, first, last})
+		r.hold(period, heldLoss{loss, last, r.env.Now() + retention})
 	}
 }
 
@@ -104,7 +106,7 @@ func (r *reporter) hold(period uint64, h heldLoss) {
 	if old, found := r.held[key]; found {
 		h.Votes += old.Votes
 		h.From, h.To = min(h.From, old.From), max(h.To, old.To)
-		h.first, h.last = min(h.first, old.first), max(h.last, old.last)
+		h.last = max(h.last, old.last)
 	}
 	r.held[key] = h
 }
@@ -117,7 +119,8 @@ func (r *reporter) regained(vote *wire.Vote) {
 		return
 	}
 	s.reported--
-	for _, early := range [...]bool{r.early(index), false} { // a period's total is not early if the node started in it
+	// A period's total is not early if the node started in it, and stands for the slots that were not counted by themselves.
+	for _, early := range [...]bool{index <= r.held[lossKey{periodOf(index), Lost, true}].last, false} {
 		key := lossKey{periodOf(index), Lost, early}
 		if h := r.held[key]; h.Votes > 0 {
 			h.Votes--
@@ -133,10 +136,10 @@ func (r *reporter) flush(firstQueued uint64) {
 	if len(r.held) == 0 {
 		return
 	}
-	firstOwed, endOwed := r.window.owed()
+	kept := r.window.oldestKept()
 	var final []Loss
 	maps.DeleteFunc(r.held, func(_ lossKey, h heldLoss) bool {
-		if h.last >= firstQueued || max(h.first, firstOwed) < min(h.last+1, endOwed) {
+		if h.last >= firstQueued || h.last >= kept && r.env.Now() < h.until {
 			return false
 		}
 		if h.Votes > 0 {

@@ -105,3 +105,26 @@ func TestFingerprintsAreBoundedAndLetNoReplayIn(t *testing.T) {
 		}
 	}
 }
+
+// The node has no room to seek the votes when it counts them. It has a little later, when another's polls still show them.
+func TestNoVoteIsReportedThatComesAfterAll(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 0)
+	n, others := w.nodes[0], w.nodes[2:]
+	cast := w.vote(others, 100, retention+Window)
+	w.part(w.nodes[:2])
+	cast = append(cast, w.vote(others, 100, 9*time.Second)...)
+	w.part(nil)
+	full := true
+	w.clock.Every(time.Millisecond, func() {
+		if full {
+			n.load.meanBytes = n.down
+		}
+	})
+	cast = append(cast, w.vote(others, 100, 3*time.Second)...)
+	full, n.load.meanBytes = false, 0
+	w.run(tellingTime)
+	if lost := n.lacks(cast); n.counted("votes_regained") == 0 || n.missed != lost {
+		t.Errorf("%d votes are lost and %d were regained, and readers were told of %d", lost, n.counted("votes_regained"), n.missed)
+	}
+}

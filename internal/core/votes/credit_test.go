@@ -79,11 +79,11 @@ func TestAStallingVoterWhoseUplinkFellWhileIdleLosesNothing(t *testing.T) {
 // castPatiently casts as a caller of the node does, and calls answer with the result.
 func (n *node) castPatiently(data string, patience time.Duration, answer func(error)) {
 	n.do(func() {
-		n.AwaitCredit(patience, func() {
-			vote, err := n.Draft(n.self, []byte(data), false)
+		n.AwaitCredit(patience, Terms{}, func() {
+			vote, err := n.Draft(n.self, []byte(data), Terms{})
 			if err == nil {
 				vote.Sig = n.w.suite.Sign(n.key, vote.AppendSigned(nil, n.roll.domain))
-				err = n.Cast(vote)
+				err = n.Cast(vote, Terms{})
 			}
 			answer(err)
 		})
@@ -157,8 +157,8 @@ func TestDraftsThatASlowSignerReturnsTogetherCannotOverdrawTheCredit(t *testing.
 	var drafts []*wire.Vote
 	for range 10 {
 		voter.do(func() {
-			for voter.HasCredit() {
-				draft, _ := voter.Draft(voter.self, make([]byte, MaxSize), false)
+			for voter.HasCredit(Terms{}) {
+				draft, _ := voter.Draft(voter.self, make([]byte, MaxSize), Terms{})
 				drafts = append(drafts, draft)
 			}
 		})
@@ -168,7 +168,7 @@ func TestDraftsThatASlowSignerReturnsTogetherCannotOverdrawTheCredit(t *testing.
 	voter.do(func() {
 		for _, draft := range drafts {
 			drafted += MaxSize
-			if voter.Cast(draft) == nil {
+			if voter.Cast(draft, Terms{}) == nil {
 				accepted += MaxSize
 			}
 		}
@@ -210,8 +210,8 @@ func TestARelayWithManyHandoffsInFlightStillCasts(t *testing.T) {
 	pending := voter.relay.handoffs.pending
 	var refused []error
 	cast := func() {
-		voter.AwaitCredit(MaxWait, func() {
-			_, err := voter.Draft(voter.self, []byte("vote"), false)
+		voter.AwaitCredit(MaxWait, Terms{}, func() {
+			_, err := voter.Draft(voter.self, []byte("vote"), Terms{})
 			refused = append(refused, err)
 		})
 	}
@@ -279,8 +279,8 @@ func TestAVoterNeverOwesMoreThanATwentiethOfItsUplinkCarries(t *testing.T) {
 	c := voter.relay.outbox.credit
 	var slow []*wire.Vote
 	voter.do(func() {
-		for voter.HasCredit() {
-			draft, _ := voter.Draft(voter.self, make([]byte, MaxSize), false)
+		for voter.HasCredit(Terms{}) {
+			draft, _ := voter.Draft(voter.self, make([]byte, MaxSize), Terms{})
 			slow = append(slow, draft)
 		}
 	})
@@ -296,7 +296,7 @@ func TestAVoterNeverOwesMoreThanATwentiethOfItsUplinkCarries(t *testing.T) {
 	}
 	voter.do(func() {
 		for _, draft := range slow {
-			_ = voter.Cast(draft) // what is accepted shows below
+			_ = voter.Cast(draft, Terms{}) // what is accepted shows below
 		}
 	})
 	most := up / 20 * (3.6 - (2 * oneWay).Seconds())

@@ -32,7 +32,10 @@ func (o *outbox) mostUnacked() float64 {
 }
 
 // unackedRoom returns how many more bytes of votes mostUnacked admits, beside the drafts. It can be negative.
-func (o *outbox) unackedRoom() float64 {
+func (o *outbox) unackedRoom(t Terms) float64 {
+	if t.Awaited && !o.goodput.congested() {
+		return math.Inf(1)
+	}
 	o.credit.age()
 	return (o.mostUnacked()-float64(o.unackedCopies()))/float64(o.credit.copies) - float64(o.credit.drafts.bytes)
 }

@@ -157,7 +157,7 @@ func TestWhichVotesAreUrgent(t *testing.T) {
 			w.run(c.after)
 			for range c.votes {
 				n.do(func() {
-					vote, err := n.Draft(n.self, []byte("vote"), c.flagged)
+					vote, err := n.Draft(n.self, []byte("vote"), Terms{Urgent: c.flagged})
 					if err != nil {
 						t.Fatal(err)
 					}

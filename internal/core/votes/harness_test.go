@@ -253,9 +253,9 @@ func (n *node) ping(p *peer.Peer) {
 func (n *node) cast(data string) (err error) {
 	n.do(func() {
 		var v *wire.Vote
-		if v, err = n.Draft(n.self, []byte(data), n.urges); err == nil {
+		if v, err = n.Draft(n.self, []byte(data), Terms{Urgent: n.urges}); err == nil {
 			v.Sig = n.w.suite.Sign(n.key, v.AppendSigned(nil, n.roll.domain))
-			err = n.Cast(v)
+			err = n.Cast(v, Terms{})
 		}
 	})
 	return err

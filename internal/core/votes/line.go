@@ -23,6 +23,7 @@ type line struct {
 
 type waiter struct {
 	until env.Time
+	terms Terms
 	turn  func()
 }
 
@@ -33,14 +34,14 @@ func newLine(in *intake) *line {
 }
 
 // join calls turn once: when there is credit and all earlier casts have had theirs, or else when the wait is over.
-func (l *line) join(patience time.Duration, turn func()) {
+func (l *line) join(patience time.Duration, t Terms, turn func()) {
 	if len(l.waiters) >= maxWaiters {
 		turn()
 		return
 	}
 	until := l.env.Now() + min(patience, MaxWait)
 	place := sort.Search(len(l.waiters), func(i int) bool { return l.waiters[i].until > until })
-	l.waiters = slices.Insert(l.waiters, place, waiter{until, turn})
+	l.waiters = slices.Insert(l.waiters, place, waiter{until, t, turn})
 	l.advance()
 	if len(l.waiters) > 0 {
 		l.env.Count("vote_calls_waited")
@@ -51,7 +52,7 @@ func (l *line) join(patience time.Duration, turn func()) {
 func (l *line) advance() {
 	for len(l.waiters) > 0 {
 		first := l.waiters[0]
-		if (!l.outbox.hasCredit() || l.intake.crowded()) && l.env.Now() < first.until {
+		if (!l.outbox.hasCredit(first.terms) || l.intake.crowded()) && l.env.Now() < first.until {
 			l.timer.Within(linePoll)
 			return
 		}

@@ -453,6 +453,16 @@ func runLoud(t *testing.T, p *plan.Plan, refuses bool) {
 	}
 }
 
+// A caller that waits learns of a loss anyway, so nothing is held back for a fall.
+func TestCastsThatWaitAreNotRefusedOnASoundLink(t *testing.T) {
+	t.Parallel()
+	far, voter := loudPlan(t, "nodes=12", "duration=9s", "votes.wait=true")
+	far.Classes[far.Nodes[voter].Class].AccessMs = 150
+	runLoud(t, far, false)
+	onlyRelay, _ := onlyRelayPlan(t, "votes.wait=true")
+	runLoud(t, onlyRelay, false)
+}
+
 // The votes take three quarters of the uplink. See "A bound with a stated depth" in journal/votes-limits.md.
 func TestAVoterThatIsFarFromEveryRelayRefusesNothingThatItsUplinkCarries(t *testing.T) {
 	knownbug.Expect(t, "of the votes were accepted")

@@ -110,11 +110,11 @@ func TestSlowSignersVoteIsRefusedRatherThanLost(t *testing.T) {
 	n := w.nodes[0]
 	for took, want := range map[time.Duration]error{MaxSigning - time.Millisecond: nil, MaxSigning + time.Millisecond: ErrStale} {
 		var v *wire.Vote
-		n.do(func() { v, _ = n.Draft(n.self, []byte(took.String()), false) })
+		n.do(func() { v, _ = n.Draft(n.self, []byte(took.String()), Terms{}) })
 		v.Sig = w.suite.Sign(n.key, v.AppendSigned(nil, n.roll.domain))
 		w.run(took)
 		n.do(func() {
-			if err := n.Cast(v); !errors.Is(err, want) {
+			if err := n.Cast(v, Terms{}); !errors.Is(err, want) {
 				t.Errorf("after %v: got %v", took, err)
 			}
 		})
@@ -129,8 +129,8 @@ func TestAVoteCastJustBeforeTheClockIsPutRightDeafensNobody(t *testing.T) {
 	w := newWorld(t, 3, 0, func(w *world) { w.nodes[0].Skew = time.Hour })
 	n := w.nodes[0]
 	n.do(func() {
-		v, _ := n.Draft(n.self, []byte("untimely"), false)
-		_ = n.Cast(v)
+		v, _ := n.Draft(n.self, []byte("untimely"), Terms{})
+		_ = n.Cast(v, Terms{})
 		n.Skew = 0
 		n.env.SetClock(n.env.Now(), n.wall())
 	})

@@ -67,13 +67,13 @@ func TestSigningAndTheQueueShareTheirTime(t *testing.T) {
 	w := newWorld(t, 8, 1, slowVoter)
 	voter := w.nodes[0]
 	voter.do(func() {}) // sets its clock
-	draft, err := voter.Draft(voter.self, []byte("slowly signed"), false)
+	draft, err := voter.Draft(voter.self, []byte("slowly signed"), Terms{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	w.run(MaxSigning - sendAhead/2)
 	flood(t, voter, MaxSize, 10*time.Millisecond)
-	if err := voter.Cast(draft); !errors.Is(err, ErrBusy) {
+	if err := voter.Cast(draft, Terms{}); !errors.Is(err, ErrBusy) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -20,13 +20,13 @@ type caller struct {
 
 func (c *caller) cast(n *node, data string) {
 	n.do(func() {
-		n.AwaitCredit(MaxWait, func() {
-			vote, err := n.Draft(n.self, []byte(data), false)
+		n.AwaitCredit(MaxWait, Terms{}, func() {
+			vote, err := n.Draft(n.self, []byte(data), Terms{})
 			if err != nil {
 				return
 			}
 			vote.Sig = n.w.suite.Sign(n.key, vote.AppendSigned(nil, n.roll.domain))
-			if n.Cast(vote) != nil {
+			if n.Cast(vote, Terms{}) != nil {
 				return
 			}
 			c.accepted++

@@ -15,6 +15,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/tomlfile"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 const (
@@ -105,7 +106,7 @@ func merge(files []*file) (*Scenario, error) {
 		Name: strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)),
 		Seed: 1, Drain: Duration{10 * time.Second}, Beta: network.DefaultBeta,
 		Blocks:  Blocks{Producers: 1},
-		Votes:   Votes{Size: 128, Voters: 1},
+		Votes:   Votes{Size: 128, Voters: 1, Groups: wire.GroupCount, Readers: 1},
 		Regions: []Region{{Name: "everywhere", Share: 1, RTTMs: []float64{0}}},
 	}
 	for _, f := range slices.Backward(files) {

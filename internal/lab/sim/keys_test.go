@@ -21,7 +21,7 @@ duration = "4s"
 drain = "2s"
 beta = 3
 blocks = {size = 100000, interval = "1s", producers = 2, producer_link = "near", skew = 0}
-votes = {rate = 10, size = 64, voters = 0.5, skew = 0.5, spread = "0s"}
+votes = {rate = 10, size = 64, voters = 0.5, skew = 0.5, spread = "0s", wait = false, groups = 8, readers = 0.5, groups_read = 1}
 churn = {per_hour = 0}
 link = [
 	{name = "near", share = 0.5, up_mbit = 200, down_mbit = 200},
@@ -80,6 +80,10 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 		"votes.size":           edit("size = 64", "size = 65"),
 		"votes.voters":         edit("voters = 0.5", "voters = 0.2"),
 		"votes.skew":           edit("skew = 0.5", "skew = 9"),
+		"votes.wait":           edit("wait = false", "wait = true"),
+		"votes.groups":         edit("groups = 8", "groups = 4"),
+		"votes.readers":        edit("readers = 0.5", "readers = 1"),
+		"votes.groups_read":    edit("groups_read = 1", "groups_read = 2"),
 		"votes.spread":         edit(`"0s"`, `"100ms"`),
 		"churn.per_hour":       edit("per_hour = 0", "per_hour = 500"),
 		"rounds.voters":        {everyKey, everyKey + "rounds = {voters = 0.5}"},

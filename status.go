@@ -119,6 +119,8 @@ type VoteStatus struct {
 	Cast      uint64  `json:"cast"`
 	Delivered uint64  `json:"delivered"`
 	PerSecond float64 `json:"per_second"`
+	// Groups is how many of the 256 groups of votes the node takes: those that its streams read, or all for the sake of its peers.
+	Groups int `json:"groups"`
 	// Unread is how many delivered votes wait for the slowest stream.
 	Unread uint64 `json:"unread"`
 	// Shedding says that the network is offered more votes than it carries, so that loud keys' casts are refused.

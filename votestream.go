@@ -12,6 +12,9 @@ import (
 type VoteOptions struct {
 	// Window adds the votes that [Node.VotesInWindow] does.
 	Window bool
+	// Groups, unless it is empty, limits the stream to the votes whose data begins with one of these bytes. A node is sent
+	// only the groups that its streams read, unless its peers need it to hold them all.
+	Groups []byte
 	// MaxAge, if positive, leaves out the votes whose Time is longer ago when their turn comes. They are reported as [MissedMaxAge].
 	MaxAge time.Duration
 	// ReadBytes, if positive, ends each [VoteStream.Read] at about so many bytes of votes, where it would take more.
@@ -31,6 +34,10 @@ type VoteStream struct {
 	node   *Node
 	window bool // it also carries the votes from before it was opened and the node started
 	maxAge time.Duration
+	groups wire.Groups
+	former []formerGroups // oldest first
+	// replay is votes of the window that it had passed over when it came to read their groups.
+	replay []fedVote
 	next   uint64 // the number in the feed of the next vote to deliver
 	// lendable is the bytes of votes at which one result of Read or Borrow ends.
 	lendable int
@@ -49,18 +56,31 @@ type VoteStream struct {
 func (n *Node) Votes() *VoteStream { return n.OpenVotes(VoteOptions{}) }
 
 // VotesInWindow is [Node.Votes], and also carries the votes of the last [VoteWindow]: those that the node
-// has, and after a start those that it gets from its peers. So a quick restart of the node or the
+// has, and those that it gets from its peers after a start, or if nothing has read them lately. So a quick restart of the node or the
 // application loses no vote. An application that must not handle one twice compares IDs.
 func (n *Node) VotesInWindow() *VoteStream { return n.OpenVotes(VoteOptions{Window: true}) }
 
 // OpenVotes is [Node.Votes] with options.
 func (n *Node) OpenVotes(options VoteOptions) *VoteStream {
-	s := &VoteStream{node: n, window: options.Window, maxAge: options.MaxAge, lendable: maxVoteBytesAtOnce, ready: make(chan struct{}, 1)}
+	s := &VoteStream{node: n, window: options.Window, groups: groupsOf(options.Groups), maxAge: options.MaxAge, lendable: maxVoteBytesAtOnce, ready: make(chan struct{}, 1)}
 	if options.ReadBytes > 0 {
 		s.lendable = min(s.lendable, options.ReadBytes)
 	}
 	n.ballots.feed.join(s, time.Since(feedEpoch))
 	return s
+}
+
+func groupsOf(groups []byte) wire.Groups {
+	if len(groups) == 0 {
+		return wire.AllGroups
+	}
+	return wire.GroupsOf(groups...)
+}
+
+// SetGroups replaces [VoteOptions.Groups], for the votes that have yet to be read. A stream of the window also gets the last
+// [VoteWindow] of the new groups. It still repeats no vote, and is told of the losses from before the change. Any goroutine may call it.
+func (s *VoteStream) SetGroups(groups ...byte) {
+	s.node.ballots.feed.regroup(s, groupsOf(groups), time.Since(feedEpoch), time.Now())
 }
 
 // Read waits for votes or for reports of missed ones, and replaces the contents of events with them. It reuses

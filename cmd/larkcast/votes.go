@@ -14,6 +14,7 @@ import (
 type votesCommand struct {
 	Folder
 	Window bool           `help:"Also print the votes of the last 5 s, and those signed before the node started."`
+	Groups []uint8        `placeholder:"N" help:"Print only the votes whose data begins with one of these bytes, such as 0,7."`
 	MaxAge *time.Duration `placeholder:"TIME" help:"Report votes that were signed longer ago as missed, such as 5s. By default they are printed, and marked late after 5 s."`
 	Signed bool           `help:"Add each vote's signature and signed bytes."`
 }
@@ -33,7 +34,7 @@ func (c *votesCommand) Run() error {
 	defer cancel(nil)
 	node := client.Unix(c.Data)
 	defer node.Close()
-	query := client.VoteQuery{Window: c.Window, Signed: c.Signed}
+	query := client.VoteQuery{Window: c.Window, Groups: c.Groups, Signed: c.Signed}
 	if c.MaxAge != nil {
 		query.MaxAge = *c.MaxAge
 	}

@@ -18,8 +18,9 @@ func TestVotesPrintsVotesAndWhatItsMaxAgeLeavesOut(t *testing.T) {
 		"1h":  `^{"event":"vote","voter":"\w{64}","data":"YXll","id":"\w{64}","time":"[^"]+Z"(,"late":true)?}\n$`,
 		"1ns": `^{"event":"missed","count":\d+,"exact":true,"from":"[^"]+Z","to":"[^"]+Z","cause":"max_age"}\n$`,
 	} {
+		must(t, m.Vote([]byte("nay")))
 		must(t, m.Vote([]byte("aye")))
-		command := exec.CommandContext(nodetest.Context(t), "larkcast", "votes", "--data", m.Config.DataDir, "--window", "--max-age", maxAge)
+		command := exec.CommandContext(nodetest.Context(t), "larkcast", "votes", "--data", m.Config.DataDir, "--window", "--groups", "0,97", "--max-age", maxAge)
 		out, err := command.StdoutPipe()
 		must(t, err)
 		must(t, command.Start())

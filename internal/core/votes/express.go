@@ -141,6 +141,9 @@ func (x *express) serves(p *peer.Peer) bool {
 func (x *express) send(h hop, votes []*wire.Vote) {
 	out := x.relay.out
 	votes = slices.DeleteFunc(votes, func(vote *wire.Vote) bool { return h.depth == ident.MaxDepth && vote.Voter == h.to.Key })
+	if h.depth == ident.MaxDepth {
+		votes = x.relay.interest.due(h.to, votes)
+	}
 	if len(votes) == 0 {
 		return
 	}

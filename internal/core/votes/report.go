@@ -19,8 +19,22 @@ type Loss struct {
 	Votes int
 	// From and To bound the times of the votes, both included.
 	From, To uint64
-	// Early says that the votes were signed before the node started.
+	// Early says that the votes were signed before the node started, or began to take them.
 	Early bool
+	// Named says that the loss is for the readers that name groups, and is of votes in Groups. Any other is for those that read all.
+	Named  bool
+	Groups wire.Groups
+}
+
+// For returns what a reader of all votes, or of some named groups, is to be told. A count that takes in other groups too says nothing of those.
+func (l Loss) For(all bool, named wire.Groups) (told Loss, concerns bool) {
+	if !l.Named {
+		return l, all
+	}
+	if !named.Covers(l.Groups) {
+		l.Kind, l.Votes = Unknown, 0
+	}
+	return l, named.Meets(l.Groups)
 }
 
 // LossKind says how a Loss is known, and so what its count is worth.
@@ -44,6 +58,8 @@ type reporter struct {
 	window *window
 	missed func(Loss) // may be nil
 	held   map[lossKey]heldLoss
+	// named is the groups that readers name.
+	named wire.Groups
 
 	// The periods before swept have been looked at, and those before a sweep's end are once it is due.
 	swept  uint64
@@ -58,6 +74,7 @@ type lossKey struct {
 	period uint64
 	kind   LossKind
 	early  bool
+	groups wire.Groups
 }
 
 // heldLoss is a Loss whose votes are in the slots up to last.
@@ -74,15 +91,15 @@ type sweep struct {
 }
 
 func newReporter(w *window, missed func(Loss)) *reporter {
-	return &reporter{env: w.env, window: w, missed: missed, held: map[lossKey]heldLoss{}, swept: periodOf(w.start() >> slotBits)}
+	return &reporter{env: w.env, window: w, missed: missed, named: wire.NoGroups, held: map[lossKey]heldLoss{}, swept: periodOf(w.start() >> slotBits)}
 }
 
-func (r *reporter) early(index uint64) bool { return index < r.window.start()>>slotBits }
+func (r *reporter) early(index uint64) bool { return index < r.window.heldStart()>>slotBits }
 
 // lost notes votes of the slots of one period, up to last. The report covers the whole period,
 // since peers' totals do: too high a count in one slot can stand in for a loss in another.
 func (r *reporter) lost(last uint64, votes int) {
-	if votes <= 0 {
+	if votes <= 0 || r.window.narrow() {
 		return
 	}
 	period := periodOf(last)
@@ -98,11 +115,17 @@ func (r *reporter) lost(last uint64, votes int) {
 // gone notes a vote that cannot be delivered any more.
 func (r *reporter) gone(kind LossKind, vote *wire.Vote, early bool) {
 	at := min(vote.Time, lastTime)
-	r.hold(0, heldLoss{Loss: Loss{Kind: kind, Votes: 1, From: at, To: at, Early: early}})
+	loss := Loss{Kind: kind, Votes: 1, From: at, To: at, Early: early}
+	r.hold(0, heldLoss{Loss: loss})
+	// The accounts find every other loss of the past.
+	if (kind == Deferred || vote.Time > r.window.now()) && len(vote.Data) > 0 && r.named.Takes(vote) {
+		loss.Named, loss.Groups = true, wire.GroupsOf(vote.Data[0])
+		r.hold(0, heldLoss{Loss: loss})
+	}
 }
 
 func (r *reporter) hold(period uint64, h heldLoss) {
-	key := lossKey{period, h.Kind, h.Early}
+	key := lossKey{period, h.Kind, h.Early, h.Groups}
 	if old, found := r.held[key]; found {
 		h.Votes += old.Votes
 		h.From, h.To = min(h.From, old.From), max(h.To, old.To)
@@ -120,8 +143,8 @@ func (r *reporter) regained(vote *wire.Vote) {
 	}
 	s.reported--
 	// A period's total is not early if the node started in it, and stands for the slots that were not counted by themselves.
-	for _, early := range [...]bool{index <= r.held[lossKey{periodOf(index), Lost, true}].last, false} {
-		key := lossKey{periodOf(index), Lost, early}
+	for _, early := range [...]bool{index <= r.held[lossKey{periodOf(index), Lost, true, wire.AllGroups}].last, false} {
+		key := lossKey{periodOf(index), Lost, early, wire.AllGroups}
 		if h := r.held[key]; h.Votes > 0 {
 			h.Votes--
 			r.held[key] = h
@@ -148,7 +171,7 @@ func (r *reporter) flush(firstQueued uint64) {
 		return true
 	})
 	slices.SortFunc(final, func(a, b Loss) int {
-		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.To, b.To), a.Votes-b.Votes)
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.To, b.To), a.Votes-b.Votes, cmp.Compare(a.Groups, b.Groups))
 	})
 	for _, loss := range final {
 		r.report(loss)
@@ -156,8 +179,13 @@ func (r *reporter) flush(firstQueued uint64) {
 }
 
 func (r *reporter) report(loss Loss) {
-	if r.missed != nil {
-		r.missed(loss)
+	if r.missed == nil {
+		return
+	}
+	r.missed(loss)
+	// The accounts begin at the start. Nothing says of which groups the votes before it were.
+	if !loss.Named && loss.Kind != Deferred && loss.Early && loss.From < r.window.start() && r.named != wire.NoGroups {
+		r.missed(Loss{Kind: Unknown, From: loss.From, To: loss.To, Early: true, Named: true, Groups: r.named})
 	}
 }
 
@@ -231,7 +259,7 @@ func (r *reporter) reportUnknown(end uint64) {
 
 // unknownBeforeStart reports that no peer has shown what was cast in some time before the start.
 func (r *reporter) unknownBeforeStart(span time.Duration) {
-	start := r.window.start()
+	start := r.window.heldStart()
 	r.report(Loss{Kind: Unknown, From: before(start, span), To: start, Early: true})
 }
 

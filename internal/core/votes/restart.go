@@ -78,8 +78,12 @@ func (r *recovery) seek(first, last uint64) {
 // seekShown seeks the slots before the usual ones in which a tally shows more votes than the node has.
 func (r *recovery) seekShown(tally *wire.VoteTally) {
 	w := r.window
-	for index := max(tally.First, w.oldestKept()); index < w.oldestTallied() && index-tally.First < uint64(len(tally.Slots)); index++ {
-		if int(tally.Slots[index-tally.First].Count) > cmp.Or(w.slot(index), &slot{}).count && !w.owes(index) && r.sameTime(tally) {
+	end := w.oldestTallied()
+	if w.narrow() { // it counts no losses by slot, which would have it seek them
+		end = w.oldest()
+	}
+	for index := max(tally.First, w.oldestKept()); index < end && index-tally.First < uint64(len(tally.Slots)); index++ {
+		if _, had := w.taken(cmp.Or(w.slot(index), &slot{})); int(tally.Slots[index-tally.First].Count) > had && !w.owes(index) && r.sameTime(tally) {
 			r.seek(index, index)
 		}
 	}

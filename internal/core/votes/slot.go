@@ -1,6 +1,7 @@
 package votes
 
 import (
+	"math"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
@@ -20,6 +21,8 @@ type slot struct {
 	bytes int
 	sum   wire.SlotSum // of the votes that are not withheld
 	whole wire.SlotSum // of all the votes
+	// byGroup is the parts of sum, or nil.
+	byGroup *groupSums
 	// holders are up to two peers whose tallies have shown all the votes. One of two is not a vote's carrier.
 	holders []*peer.Peer
 	// watched has the votes that entered the network from this node, and may need a repair.
@@ -46,12 +49,21 @@ type mark struct {
 func (s *slot) add(v *wire.Vote) {
 	s.insert(v)
 	s.bytes += v.Size()
-	s.sum.Count++
-	s.sum.Sum += uint32(v.ShortID())
+	s.addToSum(v, 1)
 	s.whole.Count++
 	s.whole.Sum += uint32(v.ShortID())
 	s.holders = nil
 }
+
+// addToSum adds a vote so many times, modulo 2³².
+func (s *slot) addToSum(v *wire.Vote, times uint32) {
+	s.sum = wire.SlotSum{Count: s.sum.Count + times, Sum: s.sum.Sum + times*uint32(v.ShortID())}
+	if s.byGroup != nil {
+		s.byGroup.add(v, times)
+	}
+}
+
+func (s *slot) withholds(v *wire.Vote) bool { return s.marks[v].withheld }
 
 // told notes a peer's sum of the slot.
 func (s *slot) told(from *peer.Peer, theirs wire.SlotSum) {
@@ -62,13 +74,13 @@ func (s *slot) told(from *peer.Peer, theirs wire.SlotSum) {
 
 // withhold takes one of the slot's votes out of its sum, or puts it back.
 func (s *slot) withhold(v *wire.Vote, withheld bool) {
-	switch id := uint32(v.ShortID()); {
+	switch {
 	case s.marks[v].withheld == withheld:
 	case withheld:
-		s.sum = wire.SlotSum{Count: s.sum.Count - 1, Sum: s.sum.Sum - id}
+		s.addToSum(v, math.MaxUint32)
 		s.setMark(v, mark{withheld: true})
 	default:
-		s.sum = wire.SlotSum{Count: s.sum.Count + 1, Sum: s.sum.Sum + id}
+		s.addToSum(v, 1)
 		delete(s.marks, v)
 	}
 }

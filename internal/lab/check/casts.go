@@ -45,7 +45,10 @@ func (b *ballot) checkCasts(n *node) {
 		if accepted {
 			b.accepted.add(v.ID)
 		}
-		if accepted || spared || n.Votes.Refused.Has(v.Nth) {
+		switch answered := min(n.Votes.SignedBy(v), v.At+castWait); {
+		case n.Votes.Refused.Has(v.Nth) && n.mayWait.meets(v.At, answered+1) && !n.ready.covers(v.At, answered+b.record.StatusLag):
+			b.result.Votes.Unready++
+		case accepted || spared || n.Votes.Refused.Has(v.Nth):
 			b.result.Votes.Offered++
 		}
 		rate := network.DefaultLimits.VotesPerSecond

@@ -24,13 +24,16 @@ func (n *node) uncounted(lost, notSpread int64) int64 {
 
 // checkCounted holds that each vote which a node lost is counted, if the run went on for long enough to count it.
 func (b *ballot) checkCounted(n *node, lost voteSet, notSpread int64) {
-	countable := b.between(0, b.plan.End-deadline)
+	countable, within := b.between(0, b.plan.End-deadline), countTime
+	if n.spec.Narrow { // it counts a loss when it reports it
+		within = tellTime
+	}
 	countable.keep(lost)
 	for id := range lost.all { // a starved lab casts long after its schedule
 		v := b.schedule.Vote(id)
 		casts := &b.nodes[v.Voter].Votes
 		signed := min(casts.SignedBy(v), casts.CalledAt(v)+castWait) // a voter that answers late excuses nothing
-		if signed > b.plan.End-countTime || !n.hears.covers(v.At, signed+countTime) {
+		if signed > b.plan.End-within || !n.hears.covers(v.At, signed+within) {
 			countable.drop(id)
 		}
 	}

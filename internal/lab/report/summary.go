@@ -86,6 +86,9 @@ func figures(r *check.Result) []figure {
 	if v.Offered > 0 {
 		votes = fmt.Sprintf("%d offered, %s accepted, %s delivered, %s at the worst node",
 			v.Offered, percent(v.Accepted), percent(v.Delivered), percent(v.WorstNode))
+		if v.Unready > 0 {
+			votes += fmt.Sprintf("; %d more refused while catching up", v.Unready)
+		}
 		voteSpeed = fmt.Sprintf("p95 %s, upload %.2f times the signed bytes", secs(v.P95), v.Upload)
 	}
 	cost := fmt.Sprintf("%.0f peers (at most %d), %.0f sends a second", c.PeersMean, c.PeersMax, c.SendsPerNodeSecond)

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"iter"
+	"math/bits"
 	"strings"
 )
 
@@ -32,7 +33,7 @@ func (b *groupBits) set() Groups {
 	return max(Groups(strings.TrimRight(string(b[:]), "\x00")), NoGroups)
 }
 
-func (s Groups) bits() (b groupBits) {
+func (s Groups) bitmap() (b groupBits) {
 	if s == AllGroups {
 		return groupBits(bytes.Repeat([]byte{0xff}, len(b)))
 	}
@@ -57,12 +58,23 @@ func (s Groups) Has(group byte) bool {
 // Takes reports whether a vote's group is in the set.
 func (s Groups) Takes(v *Vote) bool { return s == AllGroups || len(v.Data) > 0 && s.Has(v.Data[0]) }
 
+// Len returns how many members the set has.
+func (s Groups) Len() (members int) {
+	if s == AllGroups {
+		return GroupCount
+	}
+	for i := range len(s) {
+		members += bits.OnesCount8(s[i])
+	}
+	return members
+}
+
 // All yields the members in order.
 func (s Groups) All() iter.Seq[byte] {
 	return func(yield func(byte) bool) {
-		for i, bits := range s.bits() {
-			for bit := 0; bits>>bit != 0; bit++ {
-				if bits>>bit&1 == 1 && !yield(byte(8*i+bit)) {
+		for i, eight := range s.bitmap() {
+			for bit := 0; eight>>bit != 0; bit++ {
+				if eight>>bit&1 == 1 && !yield(byte(8*i+bit)) {
 					return
 				}
 			}
@@ -72,9 +84,9 @@ func (s Groups) All() iter.Seq[byte] {
 
 // With returns the union of two sets.
 func (s Groups) With(other Groups) Groups {
-	b := s.bits()
-	for i, bits := range other.bits() {
-		b[i] |= bits
+	b := s.bitmap()
+	for i, eight := range other.bitmap() {
+		b[i] |= eight
 	}
 	return b.set()
 }
@@ -84,16 +96,16 @@ func (s Groups) Covers(other Groups) bool { return s.With(other) == s }
 
 // Meets reports whether two sets share a member.
 func (s Groups) Meets(other Groups) bool {
-	b := s.bits()
-	for i, bits := range other.bits() {
-		b[i] &= bits
+	b := s.bitmap()
+	for i, eight := range other.bitmap() {
+		b[i] &= eight
 	}
 	return b != groupBits{}
 }
 
 func groups(c *coder, s *Groups) {
 	if c.text((*string)(s)); c.direction == reading {
-		b := s.bits()
+		b := s.bitmap()
 		c.require(b.set() == *s)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/segmentio/asm/base64"
@@ -18,8 +20,9 @@ import (
 
 // VoteQuery says what a stream of votes carries.
 type VoteQuery struct {
-	// Window and MaxAge are as in [larkcast.VoteOptions].
+	// Window, Groups and MaxAge are as in [larkcast.VoteOptions].
 	Window bool
+	Groups []byte
 	MaxAge time.Duration
 	// Signed adds each vote's signature and signed bytes.
 	Signed bool
@@ -29,6 +32,13 @@ func (q VoteQuery) path() string {
 	query := url.Values{}
 	if q.Window {
 		query.Set("window", "true")
+	}
+	if len(q.Groups) > 0 {
+		var groups []string
+		for _, group := range q.Groups {
+			groups = append(groups, strconv.Itoa(int(group)))
+		}
+		query.Set("groups", strings.Join(groups, ","))
 	}
 	if q.Signed {
 		query.Set("signed", "true")

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,6 +56,37 @@ func TestAnOldVoteReachesAValidatorAsLateOrAsMissed(t *testing.T) {
 		want := larkcast.MissedVotes{Count: 1, Exact: true, From: signed, To: signed, Cause: larkcast.MissedMaxAge}
 		if len(votes) > 0 || len(missed) != 1 || missed[0] != want {
 			t.Errorf("with a MaxAge it got %+v and %+v", votes, missed)
+		}
+	})
+}
+
+func TestANodeWithoutAReaderIsSentNoVotesAndFetchesAGroupForOne(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		members := nodetest.Running(t, 12)
+		votesOf := func(m *nodetest.Member) larkcast.VoteStatus {
+			status, err := m.Status()
+			must(t, err)
+			return status.Votes
+		}
+		time.Sleep(time.Minute)
+		i := slices.IndexFunc(members[1:], func(m *nodetest.Member) bool { return votesOf(m).Groups == 0 })
+		if i < 0 {
+			t.Fatal("every node takes votes")
+		}
+		m := members[1+i]
+		m.Serve()
+		for _, data := range []string{"\x00a", "\x07b", "\x09c"} {
+			must(t, members[0].Vote([]byte(data)))
+		}
+		time.Sleep(2 * time.Second)
+		if delivered := votesOf(m).Delivered; delivered > 0 {
+			t.Errorf("it was sent %d votes", delivered)
+		}
+		for want, query := range map[int]VoteQuery{2: {Window: true, Groups: []byte{0, 7}}, 3: {Window: true}} {
+			if votes, missed := hear(t, m, query); len(votes) != want || len(missed) > 0 {
+				t.Errorf("%+v gave %+v and %+v", query, votes, missed)
+			}
 		}
 	})
 }

@@ -1,0 +1,433 @@
+package votes
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/route"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// Tuning of the groups. journal/votes-groups.md has the measurements.
+const (
+	// holdersEach is how many of a neighbourhood's fastest nodes take every vote, to serve recovery and to be witnesses.
+	holdersEach = 4
+	// One reachable node in holdersByLot does too, so that nodes which claim to be fast cannot be the only ones.
+	holdersByLot = 12
+	// A node takes every vote for holdTerm after it has met a peer that knows of no other kind of node, or holders have failed it.
+	holdTerm = time.Minute
+	// It takes a group for readerLinger after its last reader, by when that has been told of its losses.
+	readerLinger = retention + 2*Window
+	// A narrow node is narrowHandicap times less likely to be drawn for a crew.
+	narrowHandicap = 64
+	// passingTerm is longer than the wait for an echo.
+	passingTerm = 3 * time.Second
+	// The interest is reviewed every reviewPause. Each review tells up to toldAtOnce far contacts, and neighbours hear a change in retellings more.
+	reviewPause, toldAtOnce, retellings = time.Second, 64, 2
+	// A narrow voter of under quietBytes a second asks holders for each of its votes.
+	quietBytes = 4 << 10
+	// remindPause is the least time between two reminders to one peer.
+	remindPause = 100 * time.Millisecond
+	// clockSlack is how far behind a voter's clock is expected to be at most.
+	clockSlack = time.Second
+)
+
+// interest keeps the last hop from bringing a node the votes that nothing on it reads.
+//
+// A holder takes every vote, as all nodes of the earlier release do. Any other node is narrow: it takes, verifies and recovers
+// only some groups. It still does every duty that it is handed.
+//
+// Invariant: a peer that has said nothing is a holder. So a lost message or an earlier release costs CPU, and no votes.
+type interest struct {
+	env    *env.Env
+	relay  *relay
+	window *window
+	self   ident.ID
+	// judges and trusted say that the application, or the whole network, counts on the node to see every vote.
+	judges, trusted bool
+	// changed is told that the node takes other groups than before.
+	changed func(was wire.Groups)
+
+	// read is the groups that the application reads, and readUntil when the node may stop taking each other one.
+	read       wire.Groups
+	readUntil  [wire.GroupCount]env.Time
+	hasReaders bool     // read is the application's word, and not the default
+	voters     []uint32 // the tags of the keys that have cast here
+	serial     uint32
+
+	holdUntil, passingUntil, echoesUntil env.Time
+	retell                               int
+	timer                                *env.Timer
+	peers                                peer.Slot[peerInterest]
+}
+
+// peerInterest is what a peer has said, and been told.
+type peerInterest struct {
+	serial       uint32
+	groups       wire.Groups
+	voters       []uint32
+	passingUntil env.Time
+	echoes       map[uint64]bool // the times of votes that it has passed here
+
+	toldNarrow bool
+	toldAt     env.Time
+}
+
+func newInterest(c Config, r *relay) *interest {
+	i := &interest{env: c.Env, relay: r, window: r.window, self: c.Self, judges: c.Judge != nil, holdUntil: c.Env.Now() + Window}
+	i.timer = c.Env.NewTimer(i.review)
+	return i
+}
+
+// Read says what the application reads: whether some reader takes every vote, and the groups that the others name.
+// Until the first call it is taken to read all.
+func (v *Votes) Read(all bool, named wire.Groups) {
+	i := v.relay.interest
+	if i.hasReaders {
+		for group := range i.read.All() {
+			i.readUntil[group] = v.env.Now() + readerLinger
+		}
+	}
+	if i.read, i.hasReaders = named, true; all {
+		i.read = wire.AllGroups
+	}
+	i.review()
+	v.intake.losses.accounts.read(named)
+}
+
+// Renewed forgets what a peer has said and been told, since it may have started again.
+func (v *Votes) Renewed(p *peer.Peer) {
+	if known := v.relay.interest.peers.Find(p); known != nil {
+		*known = peerInterest{}
+	}
+}
+
+// holds reports whether a peer takes every vote, as far as the node knows.
+func (i *interest) holds(p *peer.Peer) bool {
+	known := i.peers.Find(p)
+	return known == nil || known.groups == wire.AllGroups
+}
+
+// weight is a factor on a peer's chance to carry votes.
+func (i *interest) weight(p *peer.Peer) float64 {
+	if i.holds(p) {
+		return 1
+	}
+	return 1.0 / (narrowHandicap * provenWeight)
+}
+
+// holders returns the members that take every vote, or all of them if no such member is alive.
+func (i *interest) holders() []*peer.Peer {
+	members, narrow := i.relay.outbox.members(), func(p *peer.Peer) bool { return !i.holds(p) }
+	if !slices.ContainsFunc(members, narrow) || !slices.ContainsFunc(members, func(p *peer.Peer) bool { return i.holds(p) && p.Usable(i.env.Now()) }) {
+		return members
+	}
+	return slices.DeleteFunc(slices.Clone(members), narrow)
+}
+
+func knowsGroups(p *peer.Peer) bool { return p.Abilities.Reads(wire.TypeVoteInterest) }
+
+// needed reports whether the node must be a holder, whatever its application reads.
+func (i *interest) needed() bool {
+	table, now := i.relay.table, i.env.Now()
+	if slices.ContainsFunc(table.Within(ident.Subtree{}), func(p *peer.Peer) bool { return !knowsGroups(p) }) {
+		i.holdUntil = now + holdTerm
+	}
+	if now < i.holdUntil || i.judges || i.trusted || table.BehindSentries() || len(table.Private()) > 0 || len(i.voters) > wire.MaxInterestVoters {
+		return true
+	}
+	up, down := i.relay.out.uplink.Rates()
+	if table.Reachable() && i.self.Top()%holdersByLot == 0 && down*fetchShare > i.relay.load.networkBytes() {
+		return true
+	}
+	speed := func(up float64) float64 { return math.Round(math.Log2(up)) }
+	own, better := speed(up), 0
+	for _, p := range table.Within(i.self.Subtree(table.Depth())) {
+		// Blame is no reason to doubt a holder: it comes of lag and lost datagrams too, and more holders would add to those.
+		theirs, sound := speed(route.Uplink(p)), !p.Gone && !p.Unanswering(now) && !p.Banned(now)
+		if p.Reachable && i.holds(p) && sound && (!table.Reachable() || theirs > own || theirs == own && p.ID.Top() < i.self.Top()) {
+			better++
+		}
+	}
+	return better < holdersEach
+}
+
+func (i *interest) overloaded() bool {
+	return i.env.Lag() > 0 || i.relay.load.neighbourLag.Widespread() || i.relay.load.strained()
+}
+
+// wantedGroups returns the groups that are read, or have lately been.
+func (i *interest) wantedGroups() wire.Groups {
+	var lingering []byte
+	for group, until := range &i.readUntil {
+		if i.env.Now() < until {
+			lingering = append(lingering, byte(group))
+		}
+	}
+	return i.read.With(wire.GroupsOf(lingering...))
+}
+
+// review settles which groups the node takes, and tells the peers that do not know.
+func (i *interest) review() {
+	if i.read == wire.AllGroups && i.serial == 0 {
+		return
+	}
+	i.timer.Reset(reviewPause)
+	groups := i.wantedGroups()
+	if groups != wire.AllGroups && i.needed() {
+		groups = wire.AllGroups
+		if i.window.narrow() { // a holder that comes and goes would fetch the window each time
+			i.holdUntil = max(i.holdUntil, i.env.Now()+crewTerm)
+			i.env.Count("vote_holds")
+		}
+	}
+	if was := i.window.groups; groups != was {
+		i.window.take(groups)
+		i.changed(was)
+		i.serial, i.retell = i.serial+1, 1+retellings
+	}
+	if i.retell > 0 {
+		i.retell--
+		i.tellNeighbours()
+	}
+	left := toldAtOnce
+	for _, p := range i.relay.table.Within(ident.Subtree{}) {
+		if left > 0 && i.peers.Get(p).toldNarrow != i.window.narrow() {
+			i.tell(p)
+			left--
+		}
+	}
+}
+
+func (i *interest) tellNeighbours() {
+	// Members may take their neighbourhood to be larger than this node does.
+	for _, p := range i.relay.table.Within(i.self.Subtree(max(i.relay.table.Depth()-1, 0))) {
+		if p.Reachable {
+			i.tell(p)
+		}
+	}
+}
+
+func (i *interest) tell(p *peer.Peer) {
+	if p.Gone || !knowsGroups(p) {
+		return
+	}
+	known, m := i.peers.Of(p), &wire.VoteInterest{Serial: i.serial, Groups: i.window.groups}
+	if known.toldNarrow, known.toldAt = i.window.narrow(), i.env.Now(); known.toldNarrow {
+		m.Voters, m.Passing = i.voters, i.env.Now() < i.passingUntil
+	}
+	i.relay.out.send(p, rankControl, m)
+}
+
+// remind tells a peer that has taken the node for a holder.
+func (i *interest) remind(p *peer.Peer) {
+	if i.env.Now() >= i.peers.Get(p).toldAt+remindPause {
+		i.tell(p)
+	}
+}
+
+// doubt has the neighbourhood told again, after the push has missed many votes.
+func (i *interest) doubt() {
+	if i.serial > 0 {
+		i.retell = max(i.retell, 1)
+	}
+}
+
+// hold makes the node a holder for some time, unless that would add to an overload.
+func (i *interest) hold(term time.Duration) {
+	if i.window.narrow() && !i.overloaded() {
+		i.holdUntil = max(i.holdUntil, i.env.Now()+term)
+		i.timer.Within(0)
+	}
+}
+
+// asked notes a poll or a want.
+func (i *interest) asked(by *peer.Peer) {
+	if !knowsGroups(by) {
+		if i.holdUntil = i.env.Now() + holdTerm; i.window.narrow() {
+			i.review()
+		}
+	}
+}
+
+// casts notes a key that votes through this node.
+func (i *interest) casts(voter *ident.Key) {
+	if tag := tagOf(voter); len(i.voters) <= wire.MaxInterestVoters && !slices.Contains(i.voters, tag) {
+		if i.voters = append(i.voters, tag); i.window.narrow() {
+			i.serial, i.retell = i.serial+1, 1+retellings
+			i.review()
+		}
+	}
+}
+
+// passed notes the vote by whose return a narrow member will know that its pass of a last hop was done.
+func (i *interest) passed(from *peer.Peer, m *wire.VoteHandoff) {
+	if m.Passes == 0 || len(m.Votes) == 0 || i.holds(from) {
+		return
+	}
+	known := i.peers.Of(from)
+	if known.echoes == nil || len(known.echoes) >= ownHandoffs {
+		known.echoes = map[uint64]bool{}
+	}
+	known.echoes[echoOf(m.Votes).Time] = true
+}
+
+// passes sees to it that the node gets the echo of a pass. The relay of a last hop sends that by itself.
+// Any other comes by the push, so the node is sent every vote for a while.
+func (i *interest) passes(lastHop bool) {
+	now := i.env.Now()
+	i.echoesUntil = now + 2*passingTerm
+	if i.window.narrow() && !lastHop && i.passingUntil < now+passingTerm*2/3 {
+		i.passingUntil = now + passingTerm
+		i.tellNeighbours()
+	}
+}
+
+// heard takes a peer's word.
+func (i *interest) heard(from *peer.Peer, m *wire.VoteInterest) {
+	if known := i.peers.Of(from); m.Serial >= known.serial {
+		known.serial, known.groups, known.voters = m.Serial, m.Groups, m.Voters
+		if m.Passing {
+			known.passingUntil = i.env.Now() + passingTerm
+		}
+	}
+}
+
+// wanted returns the votes of a last hop that the node has a use for, before any is hashed or verified.
+func (i *interest) wanted(from *peer.Peer, votes []*wire.Vote) []*wire.Vote {
+	if !i.window.narrow() || i.env.Now() < i.echoesUntil {
+		return votes
+	}
+	own := peerInterest{groups: i.window.groups, voters: i.voters}
+	kept := own.pick(votes)
+	if len(kept) < len(votes) {
+		i.env.Add("votes_unwanted", len(votes)-len(kept))
+		i.remind(from)
+	}
+	return kept
+}
+
+// due returns those of some votes that a member is to be pushed.
+func (i *interest) due(p *peer.Peer, votes []*wire.Vote) []*wire.Vote {
+	known := i.peers.Find(p)
+	if known == nil || known.groups == wire.AllGroups || i.env.Now() < known.passingUntil {
+		return votes
+	}
+	return known.pick(votes)
+}
+
+// part returns about how many of some bytes of votes a member takes. Nothing says how loud its groups are.
+func (i *interest) part(p *peer.Peer, bytes int) int {
+	if known := i.peers.Find(p); known != nil {
+		return bytes * known.groups.Len() / wire.GroupCount
+	}
+	return bytes
+}
+
+// pick returns the votes that a narrow node has asked for. An echo is picked once.
+func (p *peerInterest) pick(votes []*wire.Vote) (kept []*wire.Vote) {
+	if p.groups == wire.NoGroups && len(p.voters)+len(p.echoes) == 0 {
+		return nil
+	}
+	for _, vote := range votes {
+		echo := len(p.echoes) > 0 && p.echoes[vote.Time]
+		if echo {
+			delete(p.echoes, vote.Time)
+		}
+		if echo || slices.Contains(p.voters, tagOf(&vote.Voter)) || p.groups != wire.NoGroups && p.groups.Takes(vote) {
+			kept = append(kept, vote)
+		}
+	}
+	return kept
+}
+
+// narrow reports whether the node takes only some groups.
+func (w *window) narrow() bool { return w.groups != wire.AllGroups }
+
+// take changes the groups that the node takes. It is owed the window of the further ones, from the start of a period.
+func (w *window) take(groups wire.Groups) {
+	was, now := w.groups, w.env.Now()
+	if w.groups = groups; was.Covers(groups) {
+		return
+	}
+	for group := range groups.All() {
+		if !was.Has(group) {
+			w.takenSince[group] = now
+		}
+	}
+	w.widened = now
+	first := before(w.now(), Window) >> slotBits
+	if w.narrow() {
+		first = periodOf(first) << periodBits
+	} else { // it counts its losses from here on, as after a start
+		w.heldSince, w.answered, w.heardBefore = now, false, 0
+	}
+	w.owe(first, (w.now()+micros(maxPushTime))>>slotBits)
+}
+
+// early reports whether a vote was signed before the node started, or well before it began to take the vote's group.
+func (w *window) early(vote *wire.Vote, start uint64) bool {
+	return vote.Time < start || w.widened > w.started && vote.Time+micros(clockSlack) < start+micros(max(w.takenSince[vote.Data[0]]-w.started, 0))
+}
+
+// groupSums sums up votes by their groups.
+type groupSums [wire.GroupCount]wire.SlotSum
+
+// add adds a vote so many times, modulo 2³².
+func (g *groupSums) add(v *wire.Vote, times uint32) {
+	part := &g[v.Data[0]]
+	part.Count, part.Sum = part.Count+times, part.Sum+times*uint32(v.ShortID())
+}
+
+func (g *groupSums) of(groups []byte) (sum wire.SlotSum) {
+	for _, group := range groups {
+		sum = wire.SlotSum{Count: sum.Count + g[group].Count, Sum: sum.Sum + g[group].Sum}
+	}
+	return sum
+}
+
+// sums returns the parts of the slot's sum. They are kept from the first call on, so that a node which nobody asks needs no memory for them.
+func (s *slot) sums() *groupSums {
+	if s.byGroup == nil {
+		s.byGroup = new(groupSums)
+		for vote := range s.all() {
+			if !s.withholds(vote) {
+				s.byGroup.add(vote, 1)
+			}
+		}
+	}
+	return s.byGroup
+}
+
+// taken returns the sum of a slot's votes in the groups that the node takes, and how many they are with the withheld ones.
+func (w *window) taken(s *slot) (sum wire.SlotSum, count int) {
+	if !w.narrow() {
+		return s.sum, s.count
+	}
+	for vote := range s.all() {
+		if w.groups.Takes(vote) {
+			if count++; !s.withholds(vote) {
+				sum = wire.SlotSum{Count: sum.Count + 1, Sum: sum.Sum + uint32(vote.ShortID())}
+			}
+		}
+	}
+	return sum, count
+}
+
+// tallyOf sums up some groups in the slots from first up to, but without, end.
+func (w *window) tallyOf(groups wire.Groups, first, end uint64) *wire.VoteTally {
+	if groups == wire.NoGroups {
+		first = end
+	}
+	t, members := &wire.VoteTally{First: first, Slots: make([]wire.SlotSum, end-first), Groups: groups}, slices.Collect(groups.All())
+	for i := range t.Slots {
+		if s := w.slot(first + uint64(i)); s != nil {
+			t.Slots[i] = s.sums().of(members)
+		}
+	}
+	return t
+}

@@ -32,10 +32,26 @@ const (
 	Write                        // change the store and sync; Units is bytes
 )
 
+// Arithmetic is bytes, by what is done with them. The simulator prices a job by it.
+type Arithmetic struct {
+	Chained int // hashed in one chain, which takes one processor however many there are
+	Hashed  int // hashed in independent parts
+	Coded   int // that go into the erasure code, and that come out
+}
+
+// Plus returns the sum.
+func (a Arithmetic) Plus(b Arithmetic) Arithmetic {
+	return Arithmetic{a.Chained + b.Chained, a.Hashed + b.Hashed, a.Coded + b.Coded}
+}
+
 // Job is work too slow for the core's owner.
 type Job struct {
 	Work  Work
 	Units int
+	// Arithmetic is what an Encode or a Rebuild job does.
+	Arithmetic Arithmetic
+	// Unsynced says that a Write job does not wait for the disk to take its bytes.
+	Unsynced bool
 	// Run is called on a worker. It must touch no state of the core.
 	Run func()
 	// Done is called on the owner after Run, and never from inside Start.

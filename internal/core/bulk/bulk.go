@@ -4,7 +4,7 @@
 // Invariants:
 //   - The owner screens every message, but for those of hints, before anything else sees it.
 //   - Nothing is collected or relayed of a body whose header the owner has not admitted.
-//   - The owner gets a body only once it matches its header.
+//   - The owner gets a body only once it matches its header. Before that it may only write it where it does not count.
 package bulk
 
 import (
@@ -46,6 +46,8 @@ type Owner interface {
 	// Awaited returns the transfer of a body that is not saved yet, and its trace. One that
 	// has only been announced has a trace and no transfer. Any other has neither.
 	Awaited(ref block.Ref) (*Transfer, *latency.Trace)
+	// Grew says that more of a wide body is Final in its assembly.
+	Grew(ref block.Ref)
 	// Complete offers a valid body. If it is refused, it is offered again later.
 	Complete(ref block.Ref, body []byte) bool
 	// Failed says that nobody delivered a body. If refuted, the fault is not this node's link.
@@ -117,6 +119,8 @@ func New(c Config) *Mover {
 		Received: c.Received,
 		Fetched:  b.fetched,
 		Failed:   b.failed,
+		Wide:     func(h *block.Header) bool { return !h.IsHint() && c.Store.Stages(int(h.Size)) },
+		Grew:     func(t *fetch.Target) { b.owner.Grew(t.Ref) },
 	})
 	b.server = serve.New(serve.Config{
 		Env: c.Env, Suite: c.Suite, Store: c.Store, Uplink: c.Uplink, Self: c.Self.ID(), Table: c.Table,

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
 	"github.com/larkcast/larkcast/internal/core/bulk/fetch"
 	"github.com/larkcast/larkcast/internal/core/bulk/serve"
 	"github.com/larkcast/larkcast/internal/env"
@@ -45,7 +46,7 @@ func (b *Mover) Resume(h *block.Header, latest uint64, published env.Time, leave
 func (b *Mover) pushAgain(h *block.Header, spread wire.Stripes, published env.Time, leave func()) {
 	var coded *shred.Coded
 	b.env.Start(env.Job{
-		Work: env.Encode, Units: int(h.Size),
+		Work: env.Encode, Units: int(h.Size), Arithmetic: assembly.Encoding(h.Layout()).Plus(env.Arithmetic{Chained: int(h.Size)}),
 		Run: func() {
 			if body, err := b.store.Read(h); err == nil {
 				coded = b.suite.Encode(body, int(h.Beta))

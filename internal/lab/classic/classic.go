@@ -128,7 +128,7 @@ func (s *strategy) Saved(ref block.Ref) {
 	t.parts = nil
 	var coded *shred.Coded
 	s.Env.Start(env.Job{
-		Work: env.Encode, Units: len(body),
+		Work: env.Encode, Units: len(body), Arithmetic: assembly.Encoding(h.Layout()),
 		Run:  func() { coded = s.Suite.Encode(body, int(h.Beta)) },
 		Done: func() { s.forward(h, coded, t.depth) },
 	})

@@ -23,7 +23,7 @@ import (
 // DrawCombined returns a trial in which features meet: trusted nodes, sentries, spans, streamed and large blocks, and judges, on links
 // that are worse than the promises allow. The checker knows nothing of judges, so only the nodes' own failures count.
 func DrawCombined(seed uint64) (*Trial, error) {
-	d := drawing{&Trial{Options: sim.Options{Workers: 1}}, rand.New(plan.Source(seed, "combined"))}
+	d := drawing{&Trial{Options: sim.Options{Workers: 1, LeastStaged: 1 << 20}}, rand.New(plan.Source(seed, "combined"))}
 	s := d.network(seed, Full)
 	s.Nodes, s.Blocks.Producers, s.Drain.Duration = 6+d.IntN(7), 1+d.IntN(3), calm
 	s.Duration.Duration = storm + calm

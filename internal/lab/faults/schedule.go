@@ -58,6 +58,9 @@ func Draw(seed uint64, load Load) (*Trial, error) {
 	// Real bytes and real cryptography cost about ten times as much.
 	d.Options.Real = load == Small && len(d.Plan.Nodes) <= 8 && d.IntN(2) == 0
 	d.Options.Ambush = time.Duration(d.IntN(2)) * time.Second
+	if seed%8 == 5 { // as if the blocks were wide
+		d.Options.LeastStaged = 1
+	}
 	for range 1 + d.IntN(12) {
 		d.Plan.Faults = append(d.Plan.Faults, d.fault())
 	}

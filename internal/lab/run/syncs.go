@@ -84,6 +84,13 @@ func (f *watchedFile) Write(p []byte) (int, error) {
 	return f.File.Write(p)
 }
 
+func (f *watchedFile) WriteAt(p []byte, offset int64) (int, error) {
+	if h := blocklog.RecordHeader(p); h != nil {
+		f.unsynced = append(f.unsynced, h)
+	}
+	return f.File.WriteAt(p, offset)
+}
+
 // Truncate is how the store takes back all that it wrote since the last sync.
 func (f *watchedFile) Truncate(size int64) error {
 	f.unsynced = nil

@@ -60,7 +60,7 @@ func BenchmarkCostRebuild(b *testing.B) {
 				buffer.Check()
 			}
 			b.StartTimer()
-			if buffer.Rebuild(nil)() == nil {
+			if prove, hash := buffer.Rebuild(nil, nil); !prove() || hash() == nil {
 				b.Fatal("the block was not rebuilt")
 			}
 		}

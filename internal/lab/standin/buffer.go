@@ -78,12 +78,14 @@ func (b *buffer) Check() [shred.Batch]bool {
 	return good
 }
 
-func (b *buffer) Rebuild(known *shred.Known) func() *shred.Body {
+func (b *buffer) Bytes() []byte { return b.block.body.Bytes }
+
+func (*buffer) Hash(int) func() { return func() {} }
+
+func (b *buffer) Rebuild(known *shred.Known, _ []block.Midstate) (prove func() bool, hash func() *shred.Body) {
 	body := &b.block.body
-	if known == nil && b.count < body.Layout.Data || known != nil && !b.decodes(known) {
-		body = nil
-	}
-	return func() *shred.Body { return body }
+	enough := known == nil && b.count >= body.Layout.Data || known != nil && b.decodes(known)
+	return func() bool { return enough }, func() *shred.Body { return body }
 }
 
 // decodes reports whether the real decoder would find the body: there is parity for the worst column, and every known byte is true.

@@ -58,7 +58,10 @@ func TestRebuildNeedsEnoughRightShreds(t *testing.T) {
 						buffer.Check()
 					}
 				}
-				got := buffer.Rebuild(nil)()
+				var got *shred.Body
+				if prove, hash := buffer.Rebuild(nil, nil); prove() {
+					got = hash()
+				}
 				if ok := got != nil; ok != c.ok || ok && !bytes.Equal(got.Bytes, body) {
 					t.Errorf("%d bytes from %s: rebuilt is %v, want %v", size, c.name, ok, c.ok)
 				}

@@ -51,11 +51,11 @@ func TestKnownBytesNeedExactlyTheParityOfTheWorstColumn(t *testing.T) {
 			p := newPartly(size, beta, 0.15)
 			l, need := p.coded.Layout, p.known.Holes.Parity()
 			b := p.put(shred.NewBuffer(p.header), l.Total-need, need-1)
-			if b.Rebuild(p.known)() != nil {
+			if finish(b, p.known) != nil {
 				t.Errorf("%d bytes at beta %d were rebuilt from too little", size, beta)
 			}
 			b = p.put(shred.NewBuffer(p.header), l.Total-need, need)
-			if got := b.Rebuild(p.known)(); got == nil || !bytes.Equal(got.Bytes, p.body) {
+			if got := finish(b, p.known); got == nil || !bytes.Equal(got.Bytes, p.body) {
 				t.Errorf("%d bytes at beta %d were not rebuilt from %d parity shreds", size, beta, need)
 			}
 			if size > 100_000 && need > l.Data*3/10 {
@@ -70,7 +70,7 @@ func TestDataShredsFillTheirOwnHoles(t *testing.T) {
 	l := p.coded.Layout
 	left := p.known.Holes.Tally(func(i int) bool { return i >= l.Data/2 })
 	b := p.put(p.put(shred.NewBuffer(p.header), l.Data/2, l.Data-l.Data/2), l.Data, left.Parity())
-	if left.Parity() >= p.known.Holes.Parity() || b.Rebuild(p.known)() == nil {
+	if left.Parity() >= p.known.Holes.Parity() || finish(b, p.known) == nil {
 		t.Errorf("half of the data and %d parity shreds did not do", left.Parity())
 	}
 }
@@ -82,10 +82,10 @@ func TestWrongKnownBytesSpoilNoShredAndNoLaterRebuild(t *testing.T) {
 		clear(s.Data)
 	}
 	b := p.put(p.put(shred.NewBuffer(p.header), 10, 20), l.Data, l.Data-20)
-	if b.Rebuild(p.known)() != nil {
+	if finish(b, p.known) != nil {
 		t.Fatal("wrong bytes passed")
 	}
-	if got := b.Rebuild(nil)(); got == nil || !bytes.Equal(got.Bytes, p.body) {
+	if got := finish(b, nil); got == nil || !bytes.Equal(got.Bytes, p.body) {
 		t.Error("the shreds alone no longer rebuild the block")
 	}
 }
@@ -101,7 +101,7 @@ func BenchmarkRebuildFromParity(b *testing.B) {
 			buffer := p.put(shred.NewBuffer(p.header), p.coded.Layout.Data, need)
 			b.Run(fmt.Sprintf("size=%d/known=%v", size, known != nil), func(b *testing.B) {
 				for b.Loop() {
-					buffer.Rebuild(known)()
+					finish(buffer, known)
 				}
 			})
 		}
@@ -111,11 +111,11 @@ func BenchmarkRebuildFromParity(b *testing.B) {
 func TestABodyThatIsWhollyKnownNeedsNoShred(t *testing.T) {
 	p := newPartly(5000, 3, 0)
 	l := p.coded.Layout
-	if shred.NewBuffer(p.header).Rebuild(shred.Know(l, []shred.Span{{Data: p.body}}))() == nil {
+	if finish(shred.NewBuffer(p.header), shred.Know(l, []shred.Span{{Data: p.body}})) == nil {
 		t.Error("it was not rebuilt")
 	}
 	b := shred.NewBuffer(p.header)
-	if b.Rebuild(shred.Know(l, []shred.Span{{Data: make([]byte, l.Size)}}))() != nil || p.put(b, l.Data, l.Data).Rebuild(nil)() == nil {
+	if finish(b, shred.Know(l, []shred.Span{{Data: make([]byte, l.Size)}})) != nil || finish(p.put(b, l.Data, l.Data), nil) == nil {
 		t.Error("wrong bytes passed, or shreds no longer rebuild it")
 	}
 }

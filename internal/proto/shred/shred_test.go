@@ -44,7 +44,15 @@ func rebuild(h *block.Header, coded *shred.Coded, shreds [][]byte) *shred.Body {
 			b.Check()
 		}
 	}
-	return b.Rebuild(nil)()
+	return finish(b, nil)
+}
+
+// finish runs both jobs of a rebuild.
+func finish(b shred.Buffer, known *shred.Known) *shred.Body {
+	if prove, hash := b.Rebuild(known, nil); prove() {
+		return hash()
+	}
+	return nil
 }
 
 func TestAnyDataShredsWorthRebuildsTheBodyAndOneFewerDoesNot(t *testing.T) {

@@ -49,7 +49,7 @@ func BenchmarkEnds(b *testing.B) {
 						}
 					}
 					b.StartTimer()
-					if buffer.Rebuild(nil)() == nil {
+					if finish(buffer, nil) == nil {
 						b.Fatal("it was not rebuilt")
 					}
 				}

@@ -4,6 +4,7 @@
 // Invariants:
 //   - A segment is appended to in one run only, and never after a failed write or sync, so nothing that counts lies behind torn bytes.
 //   - Load finds every block whose Commit succeeded. It finds one whose Commit failed only if the log stayed Tainted.
+//   - A Stage has no record until all of its body is written and checked, so Load finds nothing in it.
 //   - No file is deleted or rewritten because a read failed.
 package blocklog
 
@@ -39,6 +40,8 @@ type Log struct {
 	tail, table vfs.File  // the last segment and its table, while it takes more blocks; table may be nil
 	run         []*Record // appended since the last Commit
 	tainted     *failedAppend
+	stages      []*Stage   // those that have a file, by its ID
+	dropped     []*Segment // stages whose files are still there
 }
 
 // New returns the log of the segments among some files. They are unread until Load.
@@ -109,28 +112,56 @@ func (l *Log) Rotate(clock time.Duration) error {
 	if err := l.Undo(); err != nil {
 		return err
 	}
-	l.lastID++
-	g := &Segment{ID: l.lastID, begun: clock}
-	f, err := l.fs.Append(g.file(segmentSuffix))
+	files, err := l.create()
 	if err != nil {
 		return err
 	}
-	l.tail, l.segments = f, append(l.segments, g)
-	if table, err := l.fs.Append(g.file(tableSuffix)); err == nil {
-		l.table = table
-	}
+	l.begin(files, clock)
 	return l.fs.Sync()
+}
+
+// segmentFiles is a segment that is open for writing. table may be nil.
+type segmentFiles struct {
+	segment     *Segment
+	file, table vfs.File
+}
+
+// create makes the files of the next segment. Their names are not durable yet.
+func (l *Log) create() (files segmentFiles, err error) {
+	l.lastID++
+	files.segment = &Segment{ID: l.lastID}
+	if files.file, err = l.fs.Append(files.segment.file(segmentSuffix)); err != nil {
+		return segmentFiles{}, err
+	}
+	if table, err := l.fs.Append(files.segment.file(tableSuffix)); err == nil {
+		files.table = table
+	}
+	return files, nil
+}
+
+// begin makes a segment the last. Segments are filled in the order of their IDs, so earlier stages come too late.
+func (l *Log) begin(files segmentFiles, clock time.Duration) {
+	files.segment.begun = clock
+	l.tail, l.table, l.segments = files.file, files.table, append(l.segments, files.segment)
+	for len(l.stages) > 0 && l.stages[0].segment.ID < files.segment.ID {
+		l.stages[0].Drop()
+	}
 }
 
 // Append writes a block to the last segment, and completes its record. Pass its error to Commit.
 func (l *Log) Append(r *Record, body []byte) error {
+	l.enter(r)
+	return r.write(l.tail, body)
+}
+
+// enter completes a record, as the next of the run.
+func (l *Log) enter(r *Record) {
 	r.Segment, r.Offset, r.synced, r.secret = l.last(), l.end(), uint32(l.last().Size), l.secret
 	r.Age, r.Downtime = min(max(r.Age, 0), MaxAge), min(max(r.Downtime, 0), maxDowntime).Truncate(time.Millisecond)
 	if r.Header.Version == block.V1 {
 		r.Downtime = 0
 	}
 	l.run = append(l.run, r)
-	return r.write(l.tail, body)
 }
 
 // write makes the body a write of its own, so that a disk in memory can keep it by reference.
@@ -167,6 +198,7 @@ func (l *Log) Commit(own bool, err error) error {
 
 // Close ends all writing.
 func (l *Log) Close() error {
+	l.DropStages()
 	l.Seal()
 	err := l.Undo()
 	if err != nil {

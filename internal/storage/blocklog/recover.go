@@ -93,6 +93,9 @@ func (v *recovery) search(from int64) int64 {
 	for ; from < v.size && secret != 0; from += searchBytes {
 		data := v.read(from, searchBytes+MaxRecord)
 		for i := range data {
+			if data[i] != tagV1[0] { // with which every tag begins
+				continue
+			}
 			if r, ok := parseRecord(data[i:]); ok && r.secret == secret && r.standsAt(from+int64(i)) {
 				return from + int64(i)
 			}

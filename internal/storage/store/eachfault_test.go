@@ -112,6 +112,18 @@ func (f failingFile) Write(p []byte) (int, error) {
 	return n, err
 }
 
+func (f failingFile) WriteAt(p []byte, offset int64) (int, error) {
+	err := f.d.fault()
+	if err == nil {
+		return f.File.WriteAt(p, offset)
+	}
+	n := 0
+	if f.d.lands {
+		n, _ = f.File.WriteAt(p[:len(p)-1], offset)
+	}
+	return n, err
+}
+
 // ledger is a workload, and what its caller was told. Alice signs on this node, and Bob's blocks are received.
 type ledger struct {
 	disk    *failing

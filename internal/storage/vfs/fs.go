@@ -42,6 +42,8 @@ type FS interface {
 type File interface {
 	// Write may keep p, unlike an io.Writer, so the caller never changes p afterwards.
 	Write(p []byte) (int, error)
+	// WriteAt is Write at an offset from which on nothing has been synced. What lies before it and was never written reads as zeros.
+	WriteAt(p []byte, offset int64) (int, error)
 	Truncate(size int64) error
 	// Sync fails with ErrRemoved unless the name still leads to this file, with all that was written.
 	Sync() error

@@ -70,7 +70,7 @@ func (a *Assembly) Trim() *Assembly {
 
 // Emptied returns a Passing assembly of the same block, with an unused buffer and none of this one's memory.
 func (a *Assembly) Emptied(e *env.Env, buffer shred.Buffer) *Assembly {
-	buffer.Rebuild(nil) // after which it takes no memory for a body
+	buffer.Rebuild(nil, nil) // after which it takes no memory for a body
 	empty := New(a.Header, Config{Env: e, Buffer: buffer, Added: func(*peer.Peer, int) {}})
 	empty.state, empty.Ambiguous = Passing, a.Ambiguous
 	return empty

@@ -31,8 +31,9 @@ type Want struct {
 	// unchecked says that no trusted node could be asked yet.
 	unchecked bool
 	// news says that the header was the highest of its producer's when a ready node first saw it.
-	news bool
-	body []byte // set from its arrival until it is saved
+	news  bool
+	body  []byte // set from its arrival until it is saved
+	stage *Stage // or nil
 	// Unserved is set once its holders have failed to deliver it. It holds up readiness no longer, unless
 	// another peer that this node chose claims it, or more of it arrives than ever did.
 	Unserved bool
@@ -121,6 +122,7 @@ func (ws *Wants) want(l *logs.Log, h *block.Header, ref block.Ref, age time.Dura
 }
 
 func (ws *Wants) unwant(w *Want) {
+	ws.saver.Unstage(w.stage)
 	if w.refills {
 		ws.endRefill(w)
 		return

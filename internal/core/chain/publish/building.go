@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
 	"github.com/larkcast/larkcast/internal/core/bulk/hints"
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/env"
@@ -143,7 +144,7 @@ func (ks *Keys) sendHint(b *Building, body []byte, behind int) {
 	p.sent, p.hinting, p.hinted = sent, p.hinting+1, p.hinted+size
 	var shreds *shred.Coded
 	n.Env.Start(env.Job{
-		Work: env.Encode, Units: size,
+		Work: env.Encode, Units: size, Arithmetic: assembly.Encoding(h.Layout()).Plus(env.Arithmetic{Chained: size}),
 		Run: func() {
 			shreds = n.Suite.EncodeAs(h.Layout(), data)
 			h.Hash, h.Root = sum(), shreds.Root()

@@ -65,7 +65,7 @@ func (ks *Keys) signGroup(p *publisher, l *logs.Log) []*draft {
 func (ks *Keys) originate(p *publisher, l *logs.Log, group []*draft, restored *shred.Body) {
 	items := make([]store.Item, len(group))
 	for i, d := range group {
-		d.state, items[i] = writing, store.Item{Header: d.header, Body: d.Body, Named: true, Own: true, Follows: i > 0}
+		d.state, items[i] = writing, store.Item{Header: d.header, Body: d.Body, Named: true, Own: true, Follows: i > 0, Stage: d.stage.Ahead()}
 	}
 	ks.saver.SaveOwn(items, func(errs []error) {
 		if err := errs[len(errs)-1]; err != nil {

@@ -35,6 +35,24 @@ func (c content) append(p []byte) content {
 	return append(c, extent{offset: c.size(), bytes: p})
 }
 
+// zeros is what the holes in all files are cut from.
+var zeros [4 << 20]byte
+
+// place returns a copy with p at an offset.
+func (c content) place(p []byte, offset int64) content {
+	placed, end := c.cut(offset), offset+int64(len(p))
+	for placed.size() < offset {
+		placed = placed.append(zeros[:min(offset-placed.size(), int64(len(zeros)))])
+	}
+	placed = placed.append(p)
+	for _, e := range c[c.at(end):] {
+		skipped := max(0, end-e.offset)
+		e.offset, e.bytes = e.offset+skipped, e.bytes[skipped:]
+		placed = append(placed, e)
+	}
+	return placed
+}
+
 // at returns the index of the extent that holds offset, or len(c).
 func (c content) at(offset int64) int {
 	return sort.Search(len(c), func(i int) bool { return c[i].end() > offset })
@@ -45,12 +63,20 @@ func (c content) read(offset int64, n int) ([]byte, error) {
 		return nil, io.EOF
 	}
 	var joined []byte
+	shared := true // joined is the writer's own memory
 	for i := c.at(offset); len(joined) < n; i++ {
 		part := c[i].bytes[max(0, offset-c[i].offset):]
-		if joined == nil && len(part) >= n {
-			return part[:n], nil
+		part = part[:min(len(part), n-len(joined))]
+		switch longer := len(joined) + len(part); {
+		case joined == nil:
+			joined = part
+		case !shared:
+			joined = append(joined, part...)
+		case longer <= cap(joined) && &joined[:longer][len(joined)] == &part[0]:
+			joined = joined[:longer]
+		default:
+			joined, shared = append(slices.Clip(joined), part...), false
 		}
-		joined = append(joined, part[:min(len(part), n-len(joined))]...)
 	}
 	return joined, nil
 }

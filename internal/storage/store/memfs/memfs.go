@@ -103,7 +103,7 @@ func (d *FS) List() (map[string]int64, error) {
 	return sizes, nil
 }
 
-// Read implements store.FS. Reading exactly what one Write wrote returns that very slice.
+// Read implements store.FS. Reading what was written from one slice returns that very slice.
 func (d *FS) Read(name string, offset int64, n int) ([]byte, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -207,6 +207,17 @@ func (f *file) Write(p []byte) (n int, err error) {
 		if n < len(p) {
 			return syscall.ENOSPC
 		}
+		return nil
+	})
+	return n, err
+}
+
+func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
+	err = f.change(func() error {
+		if growth := offset + int64(len(p)) - f.node.data.size(); f.disk.capacity >= 0 && growth > max(0, f.disk.capacity-f.disk.used()) {
+			return syscall.ENOSPC
+		}
+		n, f.node.data, f.node.clean = len(p), f.node.data.place(p, offset), min(f.node.clean, offset)
 		return nil
 	})
 	return n, err

@@ -50,6 +50,8 @@ type Owner interface {
 	Grew(ref block.Ref)
 	// Complete offers a valid body. If it is refused, it is offered again later.
 	Complete(ref block.Ref, body []byte) bool
+	// SignParity has one of this node's keys sign for parity. It calls done once, unless the signer never answers.
+	SignParity(producer ident.Key, message []byte, done func(sig block.Signature, signed bool))
 	// Failed says that nobody delivered a body. If refuted, the fault is not this node's link.
 	Failed(ref block.Ref, refuted bool)
 }
@@ -130,7 +132,7 @@ func New(c Config) *Mover {
 	b.strategy = c.Strategy(spread.Parts{
 		Env: c.Env, Self: c.Self, Suite: c.Suite, Table: c.Table, NeighbourLag: c.NeighbourLag, Uplink: c.Uplink,
 		Ledger: b, Behind: b.fetcher.Behind, CatchingUp: b.fetcher.CatchingUp, Unfinished: b.fetcher.Unfinished,
-		Pool: c.Pool, Hints: b.hints, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
+		Parity: b.parity, Pool: c.Pool, Hints: b.hints, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
 	})
 	b.fetcher.Push = b.strategy
 	return b

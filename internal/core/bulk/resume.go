@@ -45,16 +45,20 @@ func (b *Mover) Resume(h *block.Header, latest uint64, published env.Time, leave
 // pushAgain pushes the stripes of a saved block that have not spread, or calls leave if the bound has no room for that.
 func (b *Mover) pushAgain(h *block.Header, spread wire.Stripes, published env.Time, leave func()) {
 	var coded *shred.Coded
+	code := b.suite.Encode
+	if h.ParityApart() {
+		code = b.suite.Cut
+	}
 	b.env.Start(env.Job{
-		Work: env.Encode, Units: int(h.Size), Arithmetic: assembly.Encoding(h.Layout()).Plus(env.Arithmetic{Chained: int(h.Size)}),
+		Work: env.Encode, Units: int(h.Size), Arithmetic: assembly.Encoding(h.Layout(), h.ParityApart()).Plus(env.Arithmetic{Chained: int(h.Size)}),
 		Run: func() {
 			if body, err := b.store.Read(h); err == nil {
-				coded = b.suite.Encode(body, int(h.Beta))
+				coded = code(body, int(h.Beta))
 			}
 		},
 		Done: func() {
 			switch {
-			case coded == nil || coded.Root() != h.Root: // a version 1 header has another layout
+			case coded == nil || !h.Signs(coded.Root()): // a version 1 header has another layout
 			case b.strategy.Resume(h, coded, spread, b.env.Now()-published):
 				b.env.Count("pushes_resumed")
 			default:

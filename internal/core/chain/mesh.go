@@ -5,9 +5,13 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/bulk"
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/publish"
 	"github.com/larkcast/larkcast/internal/core/mesh"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -80,4 +84,14 @@ func (c *Chain) closed(p *peer.Peer) {
 }
 
 // Owner returns the part for which Config.Bulk works.
-func (c *Chain) Owner() bulk.Owner { return c.wants }
+func (c *Chain) Owner() bulk.Owner { return owner{c.wants, c.keys} }
+
+// owner is the two parts that have bodies moved.
+type owner struct {
+	*intake.Wants
+	keys *publish.Keys
+}
+
+func (o owner) SignParity(producer ident.Key, message []byte, done func(block.Signature, bool)) {
+	o.keys.SignParity(producer, message, done)
+}

@@ -58,6 +58,9 @@ func (s *strategy) Originate(h *block.Header, coded *shred.Coded, _ *listing.Cod
 	s.forward(h, coded, 0)
 }
 
+// TakesParityLater is false, since each relay codes the parity again, and has to prove it.
+func (*strategy) TakesParityLater() bool { return false }
+
 func (s *strategy) Resume(h *block.Header, coded *shred.Coded, _ wire.Stripes, _ time.Duration) bool {
 	s.Originate(h, coded, nil)
 	return true
@@ -128,7 +131,7 @@ func (s *strategy) Saved(ref block.Ref) {
 	t.parts = nil
 	var coded *shred.Coded
 	s.Env.Start(env.Job{
-		Work: env.Encode, Units: len(body), Arithmetic: assembly.Encoding(h.Layout()),
+		Work: env.Encode, Units: len(body), Arithmetic: assembly.Encoding(h.Layout(), false),
 		Run:  func() { coded = s.Suite.Encode(body, int(h.Beta)) },
 		Done: func() { s.forward(h, coded, t.depth) },
 	})

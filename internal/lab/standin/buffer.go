@@ -11,7 +11,7 @@ import (
 // find returns the block of a header that commits to an encoding which this suite made, or nil.
 func (s *Suite) find(h *block.Header) *known {
 	if found, ok := s.blocks.Load(name{h.Hash, h.Layout()}); ok {
-		if k := found.(*known); k.body.Root() == h.Root {
+		if k := found.(*known); h.Signs(k.body.Root()) {
 			return k
 		}
 	}

@@ -83,6 +83,9 @@ func (s *Suite) Encode(body []byte, beta int) *shred.Coded {
 	return s.EncodeAs(block.LayoutOf(len(body), beta), body)
 }
 
+// Cut implements suite.Suite. Its receivers will need the parity too.
+func (s *Suite) Cut(body []byte, beta int) *shred.Coded { return s.Encode(body, beta) }
+
 // EncodeAs implements suite.Suite.
 func (s *Suite) EncodeAs(l block.Layout, body []byte) *shred.Coded {
 	n, k := name{s.Sum(body), l}, new(known)

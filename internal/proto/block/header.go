@@ -121,6 +121,12 @@ func (h *Header) SameBlock(other *Header) bool {
 	return resigned == *other
 }
 
+// ParityApart reports whether the header leaves its parity to signatures of their own. The block is valid without those.
+func (h *Header) ParityApart() bool { return h.Version == V3 && h.Root.Parity == Digest{} }
+
+// Signs reports whether the header commits to an encoding with these roots.
+func (h *Header) Signs(r Root) bool { return h.Root == r || h.ParityApart() && h.Root.Data == r.Data }
+
 // WellFormed reports whether the numbers in h are within their limits.
 func (h *Header) WellFormed() bool {
 	if h.Seq < 1 || h.Size < 1 || h.Size > MaxSize || h.Beta < 1 || h.Beta > MaxBeta || len(h.Label) > MaxLabel {

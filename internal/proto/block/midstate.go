@@ -7,8 +7,8 @@ type Midstate [32]byte
 const (
 	// Segments come in groups, of as many as are hashed at once. A group has at least groupBytes, unless it is the only one.
 	groupSegments, groupBytes, maxGroups = 16, 4 << 20, 8
-	// leastSegmented is the least body that has segments. It has four data stripes for each, so that a midstate is rarely lost.
-	leastSegmented = 256 << 10
+	// leastSegmented is the least body that has segments. It has four long data stripes for each, so that a midstate is rarely lost.
+	leastSegmented = 1 << 20
 	hashBlock      = 64
 )
 

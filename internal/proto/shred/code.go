@@ -10,12 +10,24 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/parallel"
 	"github.com/larkcast/larkcast/internal/proto/shred/fft"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // Coded is a block cut into shreds, with the Merkle tree over them.
 type Coded struct {
 	*Tree
 	Shreds [][]byte // as they travel; the data shreds point into the body
+	// Midstates are those of the body, or nil.
+	Midstates []block.Midstate
+}
+
+// Prove returns the proof for one stripe. That of a data stripe takes one of the midstates along.
+func (c *Coded) Prove(h *block.Header, stripe int) *wire.Proof {
+	p := c.Tree.Prove(h, stripe)
+	if len(c.Midstates) > 0 && stripe < c.Layout.DataStripes() {
+		p.Midstate = c.Midstates[stripe%len(c.Midstates)]
+	}
+	return p
 }
 
 // Encode cuts up a body of 1 to block.MaxSize bytes.
@@ -23,34 +35,45 @@ func Encode(body []byte, beta int) *Coded { return EncodeAs(block.LayoutOf(len(b
 
 // EncodeAs is Encode with the layout of a given header.
 func EncodeAs(l block.Layout, body []byte) *Coded {
-	shreds := make([][]byte, l.Total)
-	for i := range l.Data {
-		shreds[i] = padded(l.DataShred(body, i), l.ShredSize)
-	}
+	shreds := slices.AppendSeq(make([][]byte, 0, l.Total), slices.Chunk(body, l.ShredSize))
 	if l.Total > l.Data {
-		addParity(l, shreds)
+		shreds = append(shreds, parityOf(l, shreds, l.Data, l.Total)...)
 	}
-	shreds[l.Data-1] = l.DataShred(body, l.Data-1)
 	return Commit(l, shreds)
 }
 
-// addParity takes the data shreds with their padding.
-func addParity(l block.Layout, shreds [][]byte) {
-	// Fresh pages can cost more than the coding. Each worker of that touches all of them, so they are shared out first.
-	parallel.Ranges(l.Total-l.Data, l.ShredSize, func(first, end int) {
-		room := make([]byte, (end-first)*l.ShredSize)
-		for i := l.Data + first; i < l.Data+end; i++ {
-			shreds[i], room = room[:l.ShredSize:l.ShredSize], room[l.ShredSize:]
-			shreds[i][0] = 0
-		}
-	})
+// Cut is Encode without the parity, which Parity codes later.
+func Cut(body []byte, beta int) *Coded {
+	l := block.LayoutOf(len(body), beta)
+	return Commit(l, slices.AppendSeq(make([][]byte, 0, l.Data), slices.Chunk(body, l.ShredSize)))
+}
+
+// parityOf returns the parity shreds from first up to end.
+func parityOf(l block.Layout, data [][]byte, first, end int) [][]byte {
+	shreds := make([][]byte, l.Total)
+	copy(shreds, data)
+	shreds[l.Data-1] = padded(shreds[l.Data-1], l.ShredSize)
 	if fft.Suits(l.Data, l.Total, l.ShredSize) {
+		allot(shreds[first:end], l.ShredSize)
 		fft.Encode(shreds, l.Data)
-		return
+		return shreds[first:end]
 	}
+	allot(shreds[l.Data:], l.ShredSize)
 	if err := coderFor(l).Encode(shreds); err != nil {
 		panic(err) // every shred has the layout's size
 	}
+	return shreds[first:end]
+}
+
+// allot gives shreds their memory. Fresh pages can cost more than the coding. Each worker of that touches all of them, so they are shared out first.
+func allot(shreds [][]byte, size int) {
+	parallel.Ranges(len(shreds), size, func(first, end int) {
+		room := make([]byte, (end-first)*size)
+		for i := first; i < end; i++ {
+			shreds[i], room = room[:size:size], room[size:]
+			shreds[i][0] = 0
+		}
+	})
 }
 
 // decode fills in the data shreds that are nil in shreds, and reports whether there were enough to.

@@ -15,7 +15,7 @@ func TestABodyHasItsOwnHashWhateverMidstatesAreClaimed(t *testing.T) {
 	random := make([]byte, 9<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
 	rapid.Check(t, func(t *rapid.T) {
-		body := random[:rapid.OneOf(rapid.IntRange(256<<10, 300<<10), rapid.IntRange(256<<10, len(random))).Draw(t, "size")]
+		body := random[:rapid.OneOf(rapid.IntRange(1<<20, 1<<20+5000), rapid.IntRange(1<<20, len(random))).Draw(t, "size")]
 		hasher, want := NewHasher(len(body)), sha256.Sum256(body)
 		for _, upTo := range rapid.SliceOfN(rapid.IntRange(0, len(body)), 0, 5).Draw(t, "steps") {
 			hasher.Advance(body[:upTo])

@@ -18,11 +18,13 @@ type Tree struct {
 // follows from the signed header alone, so a digest can never be taken for one of another level.
 type merkle [][]block.Digest
 
+// newMerkle takes the digests from the first stripe's on.
 func newMerkle(l block.Layout, digests []block.Digest, firstStripe, stripes int) merkle {
+	skipped, _ := l.Span(firstStripe)
 	level := make([]block.Digest, 1<<height(stripes))
 	for i := range stripes {
 		first, end := l.Span(firstStripe + i)
-		level[i] = join(digests[first:end]...)
+		level[i] = join(digests[first-skipped : end-skipped]...)
 	}
 	m := merkle{level}
 	for len(level) > 1 {
@@ -46,14 +48,14 @@ func (m merkle) root() block.Digest {
 func newTree(l block.Layout, digests []block.Digest) *Tree {
 	t := &Tree{Layout: l, digests: digests, data: newMerkle(l, digests, 0, l.SplitStripe())}
 	if len(digests) > l.Split {
-		t.parity = newMerkle(l, digests, l.SplitStripe(), l.Stripes()-l.SplitStripe())
+		t.parity = newMerkle(l, digests[l.Split:], l.SplitStripe(), l.Stripes()-l.SplitStripe())
 	}
 	return t
 }
 
-// Commit builds the Merkle trees over a block's shreds.
+// Commit builds the Merkle trees over a block's shreds: all of them, or those below the split.
 func Commit(l block.Layout, shreds [][]byte) *Coded {
-	digests := make([]block.Digest, l.Total)
+	digests := make([]block.Digest, len(shreds))
 	fillDigests(digests, func(index int) []byte { return shreds[index] })
 	return &Coded{Tree: newTree(l, digests), Shreds: shreds}
 }
@@ -88,21 +90,31 @@ func (m merkle) path(leaf int) []block.Digest {
 	return path
 }
 
-// Check reports whether a proof leads to its header's root. It does not check the signature.
+// Check reports whether a proof leads to its header's root. It checks no signature, so of a proof with a ParitySig only the shape.
 func Check(p *wire.Proof) bool {
+	if p.Parity != nil {
+		_, fits := ParityRoot(p)
+		return fits
+	}
 	return CheckBranch(p.Header.Layout(), p.Header.Root, wire.Branch{Stripe: p.Stripe, Digests: p.Digests, Path: p.Path})
 }
 
 // CheckBranch is Check for any layout and roots.
 func CheckBranch(l block.Layout, roots block.Root, p wire.Branch) bool {
-	stripe := int(p.Stripe)
-	root, leaf, leaves := roots.Data, stripe, l.SplitStripe()
-	if stripe >= leaves {
-		root, leaf, leaves = roots.Parity, stripe-leaves, l.Stripes()-leaves
+	want, first, end := roots.Data, 0, l.SplitStripe()
+	if int(p.Stripe) >= end {
+		want, first, end = roots.Parity, end, l.Stripes()
 	}
-	first, end := l.Span(stripe)
-	if leaf >= leaves || len(p.Digests) != end-first || len(p.Path) != height(leaves) {
-		return false
+	root, fits := rootOf(l, p, first, end)
+	return fits && root == want
+}
+
+// rootOf returns where a branch leads in a tree over some stripes, or false if it is none of that tree's.
+func rootOf(l block.Layout, p wire.Branch, firstStripe, endStripe int) (block.Digest, bool) {
+	leaf, leaves := int(p.Stripe)-firstStripe, endStripe-firstStripe
+	first, end := l.Span(int(p.Stripe))
+	if leaf < 0 || leaf >= leaves || len(p.Digests) != end-first || len(p.Path) != height(leaves) {
+		return block.Digest{}, false
 	}
 	node := join(p.Digests...)
 	for level, sibling := range p.Path {
@@ -112,7 +124,7 @@ func CheckBranch(l block.Layout, roots block.Root, p wire.Branch) bool {
 			node = join(sibling, node)
 		}
 	}
-	return node == root
+	return node, true
 }
 
 func join(digests ...block.Digest) block.Digest {

@@ -35,6 +35,8 @@ type Suite interface {
 	VerifyVotes(domain []byte, votes []*wire.Vote) []bool
 	// Encode cuts a body into shreds and extends them with parity.
 	Encode(body []byte, beta int) *shred.Coded
+	// Cut is Encode, but may leave the parity for later.
+	Cut(body []byte, beta int) *shred.Coded
 	// EncodeAs is Encode with a given layout.
 	EncodeAs(l block.Layout, body []byte) *shred.Coded
 	// Buffer returns where the shreds of one block are collected.
@@ -87,6 +89,8 @@ func (a actual) Verify(batch []Signed) []bool {
 }
 
 func (actual) Encode(body []byte, beta int) *shred.Coded { return shred.Encode(body, beta) }
+
+func (actual) Cut(body []byte, beta int) *shred.Coded { return shred.Cut(body, beta) }
 
 func (actual) EncodeAs(l block.Layout, body []byte) *shred.Coded { return shred.EncodeAs(l, body) }
 

@@ -56,6 +56,7 @@ type Fragment struct {
 type Branch struct {
 	Stripe        uint16
 	Digests, Path []block.Digest
+	Parity        *ParitySig // travels in the Proofs
 }
 
 // Proofs goes ahead of the chunks of an answer.
@@ -64,6 +65,8 @@ type Proofs struct {
 	Fragment
 	Stamp    Stamp
 	Branches []Branch
+	// Parity is that of the branches of parity stripes, if their header signs those apart.
+	Parity *ParitySig
 }
 
 // Chunk is one shred in answer to a Pull.
@@ -189,6 +192,7 @@ func (m *Proofs) code(c *coder) {
 		list(c, &b.Digests, digest)
 		list(c, &b.Path, digest)
 	})
+	omissible(c, &m.Parity, optionalParitySig)
 }
 
 func (m *Chunk) code(c *coder) {

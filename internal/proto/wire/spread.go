@@ -31,7 +31,11 @@ type Proof struct {
 	Header  block.Header
 	Stripe  uint16
 	Digests []block.Digest // one for each shred
-	Path    []block.Digest // from the stripe up to Header.Root
+	Path    []block.Digest // from the stripe up to Header.Root, or to the root that Parity signs
+	// Midstate, unless it is zero, is said to be the body's midstate number Stripe modulo their count.
+	Midstate block.Midstate
+	// Parity is set for a parity stripe of a header that signs those apart.
+	Parity *ParitySig
 }
 
 // Audience narrows the subtree of a handoff to a member behind NAT. One that is unknown is read as AllMembers.
@@ -154,6 +158,8 @@ func (m *Manifest) code(c *coder) {
 	c.digests(&m.Proof.Digests)
 	c.digests(&m.Proof.Path)
 	omissible(c, &m.Outline, optionalOutline)
+	omissible(c, &m.Proof.Midstate, optionalMidstate)
+	omissible(c, &m.Proof.Parity, optionalParitySig)
 }
 
 func (m *Shred) code(c *coder) {

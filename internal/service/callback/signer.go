@@ -15,7 +15,7 @@ import (
 
 const (
 	// SignerCalls is the most requests at once for one key. Messages that wait for one are sent together, up to maxMessages.
-	SignerCalls, maxMessages = 4, 64
+	SignerCalls, maxMessages = 5, 64
 	// signTimeout is the longest that the node waits for any signature.
 	signTimeout = 10 * time.Second
 )

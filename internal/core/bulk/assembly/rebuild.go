@@ -77,8 +77,32 @@ func (a *Assembly) workAhead() {
 	})
 }
 
-// midstates returns those that the proofs have brought, or nil if they are too few to save time.
-func (a *Assembly) midstates() []block.Midstate { return nil }
+// midstates returns those that the proofs have brought, or nil if they are too few to save time. Any relay can
+// change one, so each is what most of its stripes say, if there is a majority.
+func (a *Assembly) midstates() []block.Midstate {
+	count, _ := block.Segments(a.Layout.Size)
+	midstates, leads, known := make([]block.Midstate, count), make([]int, count), 0
+	for stripe, s := range a.stripes[:a.Layout.DataStripes()] {
+		if count == 0 || s == nil || s.Proof == nil || s.Proof.Midstate == (block.Midstate{}) {
+			continue
+		}
+		switch i := stripe % count; {
+		case midstates[i] == s.Proof.Midstate:
+			leads[i]++
+		case leads[i] > 0:
+			leads[i]--
+		default:
+			if midstates[i] == (block.Midstate{}) {
+				known++
+			}
+			midstates[i], leads[i] = s.Proof.Midstate, 1
+		}
+	}
+	if 2*known <= count {
+		return nil
+	}
+	return midstates
+}
 
 func (a *Assembly) rebuildIfEnough() {
 	if a.state != Collecting {
@@ -175,7 +199,10 @@ func (a *Assembly) finishRebuild(body *shred.Body, final, guessed bool) {
 	}
 }
 
-// Encoding returns the arithmetic of cutting a body into shreds, coding its parity and hashing all of them.
-func Encoding(l block.Layout) env.Arithmetic {
-	return env.Arithmetic{Hashed: l.Total * l.ShredSize, Coded: l.Total * l.ShredSize * min(l.Total-l.Data, 1)}
+// Encoding returns the arithmetic of cutting a body into shreds and hashing them, with its parity unless that comes apart.
+func Encoding(l block.Layout, apart bool) env.Arithmetic {
+	if apart || l.Total == l.Data {
+		return env.Arithmetic{Hashed: l.Size}
+	}
+	return env.Arithmetic{Hashed: l.Total * l.ShredSize, Coded: l.Total * l.ShredSize}
 }

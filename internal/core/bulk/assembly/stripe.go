@@ -42,6 +42,9 @@ type Stripe struct {
 	// staged is the shreds that wait for the assembly's next Check.
 	staged Mask
 
+	// prover is the latest peer that has sent the digests of a Proof with a ParitySig.
+	prover *peer.Peer
+
 	ref    block.Ref
 	first  int
 	source shred.Source
@@ -53,10 +56,17 @@ type earlyShred struct {
 	data  []byte
 }
 
+// Prover has whole stripes: it is a shred.Coded or a shred.Parity.
+type Prover interface {
+	shred.Source
+	Prove(h *block.Header, stripe int) *wire.Proof
+}
+
 // Cut returns a stripe of a coded block as it travels.
-func Cut(h *block.Header, ref block.Ref, coded *shred.Coded, stripe int) *Stripe {
-	first, _ := coded.Layout.Span(stripe)
-	return &Stripe{Proof: coded.Prove(h, stripe), Have: maskOf(coded.Layout, stripe), ref: ref, first: first, source: coded}
+func Cut(h *block.Header, ref block.Ref, coded Prover, stripe int) *Stripe {
+	l := h.Layout()
+	first, _ := l.Span(stripe)
+	return &Stripe{Proof: coded.Prove(h, stripe), Have: maskOf(l, stripe), ref: ref, first: first, source: coded}
 }
 
 // Append appends the stripe's shreds that which names.

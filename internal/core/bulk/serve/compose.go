@@ -20,6 +20,9 @@ func partCost(l block.Layout, p wire.Part) int {
 	bytes := assembly.Mask(p.Shreds).Count() * (l.ShredSize + ChunkOverhead)
 	if p.Proof {
 		bytes += proofsOverhead + (l.StripeLen+bits.Len(uint(l.Stripes())))*len(block.Digest{})
+		if int(p.Stripe) >= l.SplitStripe() {
+			bytes += wire.ParitySigSize
+		}
 	}
 	return bytes
 }
@@ -83,10 +86,14 @@ func compose(l block.Layout, from stripes, serves func(stripe int) assembly.Mask
 		held := serves(int(p.Stripe))
 		if held != 0 && p.Proof {
 			branch := from.Branch(int(p.Stripe))
-			if room < branch.Size() {
-				proofs, room = &wire.Proofs{Block: m.Block}, wire.ProofsRoom
+			if room < branch.Size() || branch.Parity != nil && (proofs.Parity == nil || *proofs.Parity != *branch.Parity) {
+				proofs, room = &wire.Proofs{Block: m.Block, Parity: branch.Parity}, wire.ProofsRoom
+				if branch.Parity != nil {
+					room -= wire.ParitySigSize
+				}
 				messages, fragments = append(messages, proofs), append(fragments, &proofs.Fragment)
 			}
+			branch.Parity = nil // the message has it
 			proofs.Branches, room = append(proofs.Branches, branch), room-branch.Size()
 		}
 		first, _ := l.Span(int(p.Stripe))

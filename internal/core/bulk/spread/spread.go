@@ -20,9 +20,12 @@ import (
 // Strategy pushes new blocks. It may fail to: the chain fetches whatever it leaves missing.
 type Strategy interface {
 	// Originate starts the push of this node's own block, which is already on disk. list is nil, or has its outline signed.
+	// If the header signs its parity apart, coded has only the data.
 	Originate(h *block.Header, coded *shred.Coded, list *listing.Coded)
 	// MayList reports whether Originate would push a list, without which hints are of little use.
 	MayList() bool
+	// TakesParityLater reports whether Originate can do with a header that signs its parity apart.
+	TakesParityLater() bool
 	// Resume goes on with a push that a restart cut short age after it began. The given stripes have spread.
 	// It reports false if the upload bound has no room for that. Call it once at most for a block, in all runs together.
 	Resume(h *block.Header, coded *shred.Coded, spread wire.Stripes, age time.Duration) bool
@@ -84,6 +87,9 @@ type Parts struct {
 	CatchingUp func() bool
 	// Unfinished returns how long blocks queue for this node's processors and disk. It may be nil.
 	Unfinished func() time.Duration
+	// Parity codes and signs some stripes of one of this node's blocks whose parity is signed apart. done gets nil if the signer
+	// refuses, and is never called if that hangs.
+	Parity func(h *block.Header, coded *shred.Coded, first, end int, done func(*shred.Parity))
 	// Handed is called when this node takes on a larger subtree of a block than it had before.
 	Handed func(ref block.Ref, depth int)
 }

@@ -99,7 +99,8 @@ func (f *flight) idle() bool {
 	if state := f.parts.State(); state != assembly.Complete && state != assembly.Passing {
 		return false
 	}
-	if f.mirror != nil && slices.ContainsFunc(f.Table.Private(), f.lacking) || len(f.reserve) > 0 && slices.ContainsFunc(f.neighbours(), f.lacking) {
+	if f.mirror != nil && slices.ContainsFunc(f.Table.Private(), f.lacking) || f.coding > 0 && f.coded != nil ||
+		(len(f.reserve) > 0 || f.stripesToCome()) && slices.ContainsFunc(f.neighbours(), f.lacking) {
 		return false
 	}
 	for _, a := range f.audits {

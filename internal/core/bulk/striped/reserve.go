@@ -59,9 +59,12 @@ func (f *flight) hasToDeal() bool {
 	if len(f.reserve) == 0 {
 		return false
 	}
+	return !f.spare(f.reserve[0].duty) || f.lossReported()
+}
+
+func (f *flight) lossReported() bool {
 	usual := advice{push: widePush}.stripes(f.layout)
-	lossy := func(p *peer.Peer) bool { return f.advisor.of(p).stripes(f.layout) > usual }
-	return !f.spare(f.reserve[0].duty) || slices.ContainsFunc(f.neighbours(), lossy)
+	return slices.ContainsFunc(f.neighbours(), func(p *peer.Peer) bool { return f.advisor.of(p).stripes(f.layout) > usual })
 }
 
 func (f *flight) dealNext() {
@@ -72,8 +75,11 @@ func (f *flight) dealNext() {
 
 // reviewReserve hands off all of the reserve if a member is not done when the last hop should have ended.
 func (f *flight) reviewReserve() {
-	if len(f.reserve) == 0 || !slices.ContainsFunc(f.neighbours(), f.lacking) {
-		f.reserve = nil
+	if !f.reserving {
+		return
+	}
+	if len(f.reserve) == 0 && !f.stripesToCome() || !slices.ContainsFunc(f.neighbours(), f.lacking) {
+		f.reserve, f.coded = nil, nil
 		return
 	}
 	wait := max(f.plan().time, topUpHorizon) + f.pause()
@@ -87,5 +93,6 @@ func (f *flight) reviewReserve() {
 	for len(f.reserve) > 0 {
 		f.dealNext()
 	}
-	f.reserve = nil
+	f.reserve, f.reserving = nil, false
+	f.codeUpTo(f.layout.Stripes())
 }

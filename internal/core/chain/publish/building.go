@@ -15,7 +15,6 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/listing"
 	"github.com/larkcast/larkcast/internal/proto/shred"
-	"github.com/larkcast/larkcast/internal/proto/suite"
 )
 
 const (
@@ -144,7 +143,7 @@ func (ks *Keys) sendHint(b *Building, body []byte, behind int) {
 	p.sent, p.hinting, p.hinted = sent, p.hinting+1, p.hinted+size
 	var shreds *shred.Coded
 	n.Env.Start(env.Job{
-		Work: env.Encode, Units: size, Arithmetic: assembly.Encoding(h.Layout()).Plus(env.Arithmetic{Chained: size}),
+		Work: env.Encode, Units: size, Arithmetic: assembly.Encoding(h.Layout(), false).Plus(env.Arithmetic{Chained: size}),
 		Run: func() {
 			shreds = n.Suite.EncodeAs(h.Layout(), data)
 			h.Hash, h.Root = sum(), shreds.Root()
@@ -201,10 +200,10 @@ func (d *draft) unhinted(seq uint64) int {
 	return len(d.Body) - d.ahead.bytes
 }
 
-// sum returns the hash of a request's body.
-func (r *Request) sum(arithmetic suite.Suite) ident.Hash {
+// sum returns the hash of a request's body, and its midstates if it is hashed here.
+func (r *Request) sum() (ident.Hash, []block.Midstate) {
 	if r.Built != nil {
-		return r.Built.Hash
+		return r.Built.Hash, nil
 	}
-	return arithmetic.Sum(r.Body)
+	return shred.NewHasher(len(r.Body)).Sum(r.Body)
 }

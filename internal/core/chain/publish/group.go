@@ -51,7 +51,7 @@ func (ks *Keys) signGroup(p *publisher, l *logs.Log) []*draft {
 		before := group[i].header
 		seq := before.Seq + 1
 		numbered := (d.Number == nil || d.asked == seq) && (d.Seq == 0 || d.Seq == seq)
-		if !numbered || seq != l.Top+uint64(i)+2 || ks.signed(p, l, d) != nil || ks.spendRate(p, l, d, seq) != nil {
+		if !numbered || d.apart && before.Version != block.V3 || seq != l.Top+uint64(i)+2 || ks.signed(p, l, d) != nil || ks.spendRate(p, l, d, seq) != nil {
 			return group[:i+1]
 		}
 		d.header = p.headerOf(d, seq, before.Hash, formIn(before.Version, before.LongLineage()))
@@ -106,9 +106,13 @@ func (ks *Keys) letOut(p *publisher, l *logs.Log, d *draft, body *shred.Body) {
 
 // headerOf returns a coded draft's header, unsigned.
 func (p *publisher) headerOf(d *draft, seq uint64, prev ident.Hash, f form) *block.Header {
+	root := d.shreds.Root()
+	if d.apart {
+		root.Parity = block.Digest{}
+	}
 	return &block.Header{
 		Producer: p.Key, Seq: seq, Prev: prev, Parent: f.parent.Short, ParentTail: f.parent.Tail, Hash: d.hash,
 		Version: f.version, Replaces: f.replaces, Revision: f.revision,
-		Root: d.shreds.Root(), Size: uint32(len(d.Body)), Beta: uint8(d.beta), Label: d.Label,
+		Root: root, Size: uint32(len(d.Body)), Beta: uint8(d.beta), Label: d.Label,
 	}
 }

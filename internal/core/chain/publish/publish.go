@@ -89,20 +89,22 @@ func (ks *Keys) Connect(
 // publisher is one signing key.
 type publisher struct {
 	signer.Signer
-	drafts    []*draft         // in order of their calls, which is the order of their numbers
-	building  []*Building      // in order of their calls
-	hinting   int              // hints that are being coded or signed
-	hinted    int              // bytes of all hints, less what blocks have made up for
-	sent      limits.Allowance // by all hints, and the rest of each block
-	abandoned int              // calls of the signer that timed out and have not returned
-	outlining bool             // a call of the signer for an outline has not returned
-	rate      limits.Allowance
-	overRate  bool            // the last draft did not fit, so hints must leave the rate to its retry
-	last      *block.Header   // the last block that this run published
-	damaged   []*block.Header // its blocks that the disk has lately lost, which their bytes can restore
-	shown     []*block.Header // its genuine headers that peers have lately sent, and that were not held
-	place     place
-	listed    bool // at the last change of the lists
+	drafts      []*draft         // in order of their calls, which is the order of their numbers
+	building    []*Building      // in order of their calls
+	hinting     int              // hints that are being coded or signed
+	hinted      int              // bytes of all hints, less what blocks have made up for
+	sent        limits.Allowance // by all hints, and the rest of each block
+	abandoned   int              // calls of the signer that timed out and have not returned
+	outlining   bool             // a call of the signer for an outline has not returned
+	parityCalls []parityCall     // the first has been made
+	parityAgain env.Time         // when the signer may be asked for parity again
+	rate        limits.Allowance
+	overRate    bool            // the last draft did not fit, so hints must leave the rate to its retry
+	last        *block.Header   // the last block that this run published
+	damaged     []*block.Header // its blocks that the disk has lately lost, which their bytes can restore
+	shown       []*block.Header // its genuine headers that peers have lately sent, and that were not held
+	place       place
+	listed      bool // at the last change of the lists
 
 	holds        []store.Hold // of old blocks that were confirmed within the last window, in order
 	firstPending uint64       // the lowest number that has awaited its first confirmation since the last pruning, or zero

@@ -1,0 +1,113 @@
+package striped
+
+import (
+	"math"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/listing"
+	"github.com/larkcast/larkcast/internal/proto/shred"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// origin is the producer's side of a flight. Where the parity is signed apart, the data leaves while that is being coded.
+// On one site, where the spare stripes mostly stay in the reserve, they are coded only once they are to leave it.
+type origin struct {
+	coded  *shred.Coded // nil once nothing more is to be coded
+	spread wire.Stripes // before a restart
+	// made is how many stripes exist or are being coded, and coding how many jobs are on the latter.
+	made, coding int
+	reserving    bool // new stripes go into the reserve
+}
+
+// Originate hands off each stripe once, in order, so that the network has enough as early as can be.
+func (s *strategy) Originate(h *block.Header, coded *shred.Coded, list *listing.Coded) {
+	buckets, _ := s.ownBuckets(h.Beta)
+	s.pushOwn(h, coded, list, nil, 0, buckets)
+}
+
+func (*strategy) TakesParityLater() bool { return true }
+
+func (s *strategy) Resume(h *block.Header, coded *shred.Coded, spread wire.Stripes, age time.Duration) bool {
+	_, buckets := s.ownBuckets(h.Beta)
+	if buckets == 0 {
+		return false
+	}
+	s.pushOwn(h, coded, nil, spread, age, buckets)
+	return true
+}
+
+// pushOwn hands off the stripes that have not spread, within the bound for so many buckets.
+func (s *strategy) pushOwn(h *block.Header, coded *shred.Coded, list *listing.Coded, spread wire.Stripes, age time.Duration, buckets int) {
+	ref := h.Ref()
+	if s.flights[ref] != nil {
+		return
+	}
+	f := s.start(assembly.Of(h, &shred.Body{Tree: coded.Tree}), true)
+	f.age = uint8(min(math.Ceil(age.Seconds()), math.MaxUint8))
+	f.saved = true
+	if list != nil {
+		s.Env.Count("lists_published")
+		f.adopt(s.finder.Own(h, list))
+	}
+	f.stopPush()
+	f.sayDone(s.neighbours()...)
+	f.widen(0)
+	f.bound = buckets * f.blockSizes(h.Beta)
+	f.origin = origin{coded: coded, spread: spread, made: f.layout.Stripes()}
+	if len(s.router.Cell(ident.Subtree{}).Relays) > 0 {
+		f.load, f.reserving = f.layout.Stripes()*f.stripeBytes(), f.oneSite()
+	}
+	if h.ParityApart() {
+		f.made = f.layout.DataStripes()
+	}
+	f.originate(coded, 0, f.made)
+	if f.reserving && !f.lossReported() {
+		f.codeUpTo(f.firstSpare())
+	} else {
+		f.codeUpTo(f.layout.Stripes())
+	}
+	f.reviewReserve()
+}
+
+// originate takes on the stripes from one place in the order of the push up to another.
+func (f *flight) originate(from assembly.Prover, first, end int) {
+	everyone := f.router.Cell(ident.Subtree{})
+	for index := first; index < end; index++ {
+		number := f.numberOf(index)
+		d := f.newDuty(number, assembly.Cut(f.header, f.ref, from, number))
+		t := &transfer{duty: d, cell: everyone, unaudited: f.Table.BehindSentries()}
+		switch {
+		case len(everyone.Relays) == 0: // nobody else can relay, so the peers are all leaves of this node
+			f.take(d, 0, 0, nil)
+		case f.spread.Has(number):
+		case f.reserving:
+			f.reserve = append(f.reserve, t)
+		default:
+			f.handOff(t)
+		}
+	}
+	f.dealReserve()
+}
+
+// codeUpTo has the parity below a stripe coded, signed and pushed, as far as it has not been.
+func (f *flight) codeUpTo(end int) {
+	first := f.made
+	if f.coded == nil || end <= first {
+		return
+	}
+	f.made, f.coding = end, f.coding+1
+	f.Parity(f.header, f.coded, first, end, func(p *shred.Parity) {
+		if f.coding--; p != nil && f.coded != nil {
+			f.active = max(f.active, f.Env.Now())
+			f.originate(p, first, end)
+		}
+	})
+}
+
+// stripesToCome reports whether the producer may yet get stripes to push.
+func (f *flight) stripesToCome() bool {
+	return f.coded != nil && (f.coding > 0 || f.made < f.layout.Stripes())
+}

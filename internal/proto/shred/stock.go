@@ -2,7 +2,6 @@ package shred
 
 import (
 	"slices"
-	"weak"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
@@ -13,20 +12,20 @@ const (
 	// A new body has 1/headroom to spare, so that a somewhat larger block fits in it later.
 	// A block may leave up to twice that unused.
 	headroom = 8
-	// Smaller bodies cost the collector little, and are left to it. Larger ones are kept only until it next runs.
+	// Smaller bodies cost the collector little, and are left to it. Larger ones are wide.
 	leastStocked, mostStocked = 64 << 10, 8 << 20
 
 	sideBytes = sideShreds * block.MaxShred
 )
 
 // Stock keeps the memory that blocks have given back, for the next ones. Fresh memory has to be faulted in or
-// cleared, and brings on the collector, just when a block arrives. The zero value is ready. It is for one goroutine.
+// cleared, and brings on the collector, just when a block arrives. The zero value is ready. It is for one goroutine, but for Fresh.
 type Stock struct {
 	// Later, if set, puts off the return of memory until the host has sealed the shreds that it was given.
 	Later func(giveBack func())
 
 	bodies, sides [][]byte
-	large         weak.Pointer[[]byte]
+	wide          wideBodies
 }
 
 // NewBuffer returns an empty Buffer. It takes the memory for the body at the first shred.
@@ -44,14 +43,18 @@ func (s *Stock) later(giveBack func()) {
 
 func fits(size int, body []byte) bool { return size <= cap(body) && cap(body) <= size+2*size/headroom }
 
+// Fresh returns size bytes, which may hold anything, to somebody who need not give them back.
+func (s *Stock) Fresh(size int) []byte {
+	if size > mostStocked {
+		return s.wide.take(size)
+	}
+	return make([]byte, size)
+}
+
 // takeBody returns size bytes, which may hold anything.
 func (s *Stock) takeBody(size int) []byte {
-	if large := s.large.Value(); large != nil && fits(size, *large) {
-		s.large = weak.Pointer[[]byte]{}
-		return (*large)[:size]
-	}
 	if size < leastStocked || size > mostStocked {
-		return make([]byte, size)
+		return s.Fresh(size)
 	}
 	for i, body := range slices.Backward(s.bodies) {
 		if fits(size, body) {
@@ -67,7 +70,7 @@ func (s *Stock) putBody(body []byte) {
 		return
 	}
 	if len(body) > mostStocked {
-		s.large = weak.Make(new(body))
+		s.wide.put(body)
 		return
 	}
 	if len(s.bodies) == stockBodies {

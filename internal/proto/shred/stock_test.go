@@ -1,21 +1,27 @@
 package shred
 
 import (
-	"runtime"
-	"runtime/debug"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
-func TestALargeBodyIsUsedAgainOnceAndOnlyUntilACollection(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	const size = mostStocked + 1
-	var s Stock
-	body := s.takeBody(size)
-	if s.putBody(body); &s.takeBody(size)[0] != &body[0] || &s.takeBody(size)[0] == &body[0] {
-		t.Error("a body that was given back did not go to exactly one later block")
-	}
-	s.putBody(body)
-	if runtime.GC(); &s.takeBody(size)[0] == &body[0] {
-		t.Error("a large body was kept beyond a collection")
-	}
+func TestAWideBodyGoesToOneLaterBlockOfItsClassUnlessTheNodeHasBeenIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, largest = 24 << 20, block.MaxSize + block.MaxShred - 1
+		var s Stock
+		body := s.takeBody(size)
+		if s.putBody(body); &s.takeBody(mostStocked + 1)[0] == &body[0] {
+			t.Error("a body went to a block of under half its size")
+		}
+		if &s.takeBody(largest)[0] != &body[0] || &s.takeBody(size)[0] == &body[0] {
+			t.Error("a body that was given back did not go to exactly one later block")
+		}
+		s.putBody(body)
+		if time.Sleep(wideRest + time.Second); &s.takeBody(size)[0] == &body[0] {
+			t.Error("an idle node has kept a wide body")
+		}
+	})
 }

@@ -7,14 +7,11 @@ import (
 
 // Reusing returns s with buffers that take over the memory of recycled ones. Its buffers are for one goroutine, and for
 // a node whose socket and disk copy the bytes that they are given. A simulation passes them by reference, and cannot use it.
-// later is that of shred.Stock.
-func Reusing(s Suite, later func(giveBack func())) Suite {
-	return &reusing{Suite: s, stock: shred.Stock{Later: later}}
-}
+func Reusing(s Suite, stock *shred.Stock) Suite { return &reusing{s, stock} }
 
 type reusing struct {
 	Suite
-	stock shred.Stock
+	stock *shred.Stock
 }
 
 func (r *reusing) Buffer(h *block.Header) shred.Buffer { return r.stock.NewBuffer(h) }

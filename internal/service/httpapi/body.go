@@ -78,10 +78,19 @@ func readBody(r *http.Request, what string, limit int64) ([]byte, error) {
 
 // copyBody passes on a request's body as it comes. It fails unless that is whole, and holds at most limit bytes.
 func copyBody(to io.Writer, r *http.Request, what string, limit int64) error {
-	switch n, err := io.Copy(to, io.LimitReader(r.Body, limit+1)); {
+	n, err := io.Copy(to, io.LimitReader(r.Body, limit+1))
+	if err == nil && n > limit {
+		err = larkcast.ErrTooLarge
+	}
+	return bodyError(err, what, limit)
+}
+
+// bodyError returns what a client is told if the reading of its body has ended with err.
+func bodyError(err error, what string, limit int64) error {
+	switch {
 	case errors.Is(err, errNoRoom) || errors.Is(err, larkcast.ErrClosed):
 		return err
-	case n > limit || errors.Is(err, larkcast.ErrTooLarge):
+	case errors.Is(err, larkcast.ErrTooLarge):
 		return tooLarge(what, limit)
 	case err != nil:
 		return invalid("the %s was cut short: %v", what, err)

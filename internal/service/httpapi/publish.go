@@ -107,7 +107,7 @@ func (a api) readDraft(r *http.Request, d larkcast.Draft) (func(context.Context)
 		return nil, invalid("stream is true or false")
 	}
 	if !streamed {
-		err = readBlock(r, &d)
+		err = a.readBlock(r, &d)
 		return func(ctx context.Context) (*larkcast.Publication, error) { return a.node.SubmitDraft(ctx, d) }, err
 	}
 	if r.Form.Has("spans") {

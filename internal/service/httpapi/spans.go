@@ -70,13 +70,18 @@ func parseSpan(fields []string) (s larkcast.Span, ok bool) {
 }
 
 // readBlock gives a draft the block in a request's body, and its spans if the query says that there are any.
-func readBlock(r *http.Request, d *larkcast.Draft) error {
+func (a api) readBlock(r *http.Request, d *larkcast.Draft) error {
 	hasSpans, err := strconv.ParseBool(r.Form.Get("spans"))
 	if err != nil && r.Form.Has("spans") {
 		return invalid("spans is true or false")
 	}
-	if !hasSpans {
-		d.NoCopy = r.ContentLength > 0 // the buffer for a body of unknown length may be twice its size
+	if !hasSpans && r.ContentLength > 0 {
+		if *d, err = a.node.ReadDraft(*d, r.Body, int(r.ContentLength)); err != nil {
+			return bodyError(err, "block", larkcast.MaxBlockSize)
+		}
+		return copyBody(io.Discard, r, "block", larkcast.MaxBlockSize) // to meet its end
+	}
+	if !hasSpans { // the buffer for a body of unknown length may be twice its size, so the node copies it
 		d.Body, err = readBody(r, "block", larkcast.MaxBlockSize)
 		return err
 	}

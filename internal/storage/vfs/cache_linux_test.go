@@ -28,18 +28,24 @@ func TestWhatWasSyncedAWhileAgoLeavesThePageCacheAndTheRestStays(t *testing.T) {
 	f, err := disk.Append("blocks")
 	must(err)
 	defer f.Close()
+	next, err := disk.Append("next")
+	must(err)
+	defer next.Close()
 	synctest.Test(t, func(*testing.T) {
-		for _, pause := range []time.Duration{0, 2 * cacheTime, cacheTime / 2} {
-			time.Sleep(pause)
-			_, err := f.Write(make([]byte, size))
+		for _, write := range []struct {
+			after time.Duration
+			to    File
+		}{{0, f}, {2 * cacheTime, f}, {cacheTime / 2, f}, {0, f}, {cacheTime * 3 / 4, next}} {
+			time.Sleep(write.after)
+			_, err := write.to.Write(make([]byte, size))
 			must(err)
-			must(f.Sync())
+			must(write.to.Sync())
 		}
 	})
 	reader, err := os.Open(filepath.Join(path, "blocks"))
 	must(err)
 	defer reader.Close()
-	for i, want := range []bool{false, true, true} {
+	for i, want := range []bool{false, false, true, true} {
 		var stat unix.Cachestat_t
 		if err := unix.Cachestat(uint(reader.Fd()), &unix.CachestatRange{Off: uint64(i * size), Len: size}, &stat, 0); err != nil {
 			t.Skip("needs cachestat, of Linux 6.5:", err)

@@ -202,8 +202,11 @@ func (d *draft) unhinted(seq uint64) int {
 
 // sum returns the hash of a request's body, and its midstates if it is hashed here.
 func (r *Request) sum() (ident.Hash, []block.Midstate) {
-	if r.Built != nil {
+	switch {
+	case r.Built != nil:
 		return r.Built.Hash, nil
+	case r.Hasher != nil:
+		return r.Hasher.Sum(r.Body)
 	}
 	return shred.NewHasher(len(r.Body)).Sum(r.Body)
 }

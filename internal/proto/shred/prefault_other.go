@@ -1,0 +1,5 @@
+//go:build !linux
+
+package shred
+
+func prefault([]byte) {}

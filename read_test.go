@@ -1,0 +1,41 @@
+package larkcast_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+func TestADraftThatIsReadHasItsOwnHashEvenIfItGetsAnotherBody(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.Running(t, 3)
+		body, other := nodetest.Random(9<<20), nodetest.Random(9<<20)
+		for i, want := range [][]byte{body[:100], body, other} {
+			d, err := m[0].ReadDraft(larkcast.Draft{Label: "read"}, bytes.NewReader(body), len(want))
+			must(t, err)
+			if i == 2 {
+				d.Body = other
+			}
+			id, err := m[0].PublishDraft(nodetest.Context(t), d)
+			if must(t, err); id.Hash != sha256.Sum256(want) {
+				t.Fatalf("block %d has another hash than its bytes", id.Seq)
+			}
+			m[1].AwaitBlock(string(want))
+		}
+		if ahead := countOf(m[0], "bytes_written_ahead"); ahead == 0 {
+			t.Error("the producer wrote nothing while it hashed")
+		}
+		if _, err := m[0].ReadDraft(larkcast.Draft{}, bytes.NewReader(body), len(body)+1); !errors.Is(err, io.EOF) {
+			t.Errorf("a body that ends early gets %v", err)
+		}
+		if _, err := m[0].ReadDraft(larkcast.Draft{}, nil, larkcast.MaxBlockSize+1); !errors.Is(err, larkcast.ErrTooLarge) {
+			t.Errorf("a body that is too large gets %v", err)
+		}
+	})
+}

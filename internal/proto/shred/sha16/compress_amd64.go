@@ -8,3 +8,8 @@ package sha16
 //
 //go:noescape
 func compress(state *[8][16]uint32, messages *[16]*byte, bytes int)
+
+// compressPair is compress for two messages. Each state has its words in the order F, E, B, A, H, G, D, C.
+//
+//go:noescape
+func compressPair(state *[2][8]uint32, first *byte, second *byte, bytes int)

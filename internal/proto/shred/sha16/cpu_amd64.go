@@ -2,6 +2,12 @@
 
 package sha16
 
-import "golang.org/x/sys/cpu"
+import (
+	"github.com/klauspost/cpuid/v2"
+	"golang.org/x/sys/cpu"
+)
 
-var supported = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+var (
+	hasVectors = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+	hasPairs   = cpu.X86.HasAVX && cpuid.CPU.Supports(cpuid.SHA)
+)

@@ -33,7 +33,7 @@ func From(state State, bytes int) hash.Hash {
 
 // Resume takes each state on through its message. The messages have one length, which is whole blocks.
 func Resume(states *[Lanes]State, messages *[Lanes][]byte) {
-	if !supported {
+	if !together(Lanes) {
 		for lane, message := range messages {
 			h := From(states[lane], 0)
 			h.Write(message)
@@ -54,7 +54,7 @@ func Resume(states *[Lanes]State, messages *[Lanes][]byte) {
 		for lane, message := range messages {
 			starts[lane] = &message[:size][at]
 		}
-		compress(&words, &starts, min(slice, size-at))
+		compressFirst(Lanes, &words, &starts, min(slice, size-at))
 	}
 	for lane := range states {
 		for word := range words {

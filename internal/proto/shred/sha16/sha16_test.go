@@ -16,8 +16,39 @@ func randomMessages(count, size int) [][]byte {
 	return messages
 }
 
+// TestMain runs everything again without AVX-512, and then with the library alone.
+func TestMain(m *testing.M) {
+	for _, has := range []*bool{&hasVectors, &hasPairs} {
+		if *has && m.Run() != 0 {
+			return
+		}
+		*has = false
+	}
+	m.Run()
+}
+
+func TestResumingTakesEachLaneOnFromItsOwnState(t *testing.T) {
+	const before, size = 128, 20<<10 + 64
+	var (
+		states, want [Lanes]State
+		messages     [Lanes][]byte
+	)
+	for lane := range messages {
+		h, message := sha256.New(), randomMessages(1, before+size)[0]
+		h.Write(message[:before])
+		states[lane], messages[lane] = StateOf(h), message[before:]
+		h.Write(messages[lane])
+		if want[lane] = StateOf(h); [32]byte(From(want[lane], len(message)).Sum(nil)) != sha256.Sum256(message) {
+			t.Fatal("a hash does not go on from its state")
+		}
+	}
+	if Resume(&states, &messages); states != want {
+		t.Error("the states differ from the library's")
+	}
+}
+
 func TestSumsAreTheLibrarys(t *testing.T) {
-	t.Log("vector code:", supported)
+	t.Log("vectors and pairs:", hasVectors, hasPairs)
 	for _, size := range []int{0, 1, 63, 64, 65, 128, 1152, 1 << 14} {
 		for count := range 2*Lanes + 3 {
 			for odd := -1; odd < count; odd++ {

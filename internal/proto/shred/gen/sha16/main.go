@@ -60,6 +60,7 @@ func main() {
 	asm.JB(operand.LabelRef("block"))
 	asm.VZEROUPPER()
 	asm.RET()
+	compressPair(constants, byteSwap)
 	asm.Generate()
 }
 

@@ -73,6 +73,9 @@ func Draw(seed uint64, load Load) (*Trial, error) {
 		}
 	}
 	d.keepSomePeersFiles()
+	if load == Gathered {
+		d.someLie()
+	}
 	d.reread()
 	d.Options.ByPositions = d.IntN(4) == 0
 	return d.Trial, nil
@@ -232,3 +235,14 @@ func (d drawing) longSilence() {
 // unnumbered makes the applications leave the numbering to their nodes, so that a disk restored in a
 // partition leads to conflicts.
 func (d drawing) unnumbered() { d.Options.Unnumbered = true }
+
+// someLie has half of the mute nodes claim a fast uplink and lie to audits and inquiries, which only a network of
+// several neighbourhoods has. It has a stream of its own too.
+func (d drawing) someLie() {
+	chance := rand.New(plan.Source(d.Plan.Seed, "liars"))
+	for i := range d.Plan.Faults {
+		if f := &d.Plan.Faults[i]; f.Kind == scenario.Mute && chance.IntN(2) == 0 {
+			f.Manner = scenario.Manner{ClaimMbit: 10_000, Covers: true, Accuses: true}
+		}
+	}
+}

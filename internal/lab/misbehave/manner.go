@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -38,6 +39,10 @@ func (f *Filter) inManner(manner *scenario.Manner, m wire.Message) wire.Message 
 		if manner.Complains {
 			return &wire.Arrivals{Last: m.Last, Runs: []uint16{1, 127}}
 		}
+	case *wire.Idle:
+		if manner.Accuses {
+			return f.slander(m)
+		}
 	case *wire.Seen:
 		if manner.Covers {
 			return &wire.Seen{Block: m.Block, Done: true, Stripes: bytes.Repeat([]byte{0xff}, max(len(m.Stripes), 16))}
@@ -50,6 +55,24 @@ func (f *Filter) inManner(manner *scenario.Manner, m wire.Message) wire.Message 
 		return f.withhold(m)
 	}
 	return m
+}
+
+// noteMember keeps the tag of a peer that the node pushes to, and so has in its neighbourhood.
+func (f *Filter) noteMember(p *peer.Peer) {
+	if !slices.Contains(f.members, p.Tag()) {
+		f.members = env.AppendLatest(f.members, wire.MaxIdle, p.Tag())
+	}
+}
+
+// slander names the members that a true Idle does not.
+func (f *Filter) slander(truth *wire.Idle) *wire.Idle {
+	lie := &wire.Idle{}
+	for _, tag := range f.members {
+		if !slices.ContainsFunc(truth.Relays, func(r wire.IdleRelay) bool { return r.Tag == tag }) {
+			lie.Relays = append(lie.Relays, wire.IdleRelay{Tag: tag})
+		}
+	}
+	return lie
 }
 
 // stripeOf returns the stripe that a message is part of, if it is block data.

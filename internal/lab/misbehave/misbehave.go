@@ -25,6 +25,7 @@ type Filter struct {
 	lastOwn       *wire.Proof
 	manner        atomic.Pointer[scenario.Manner] // nil for the zero value
 	layouts       []layoutOf                      // of the latest blocks, oldest first
+	members       []uint32                        // the tags of those that it has pushed to while it had a manner
 }
 
 // New returns the filter for the node with the given key.
@@ -38,7 +39,7 @@ func (f *Filter) SetMute(on bool) { f.mute.Store(on) }
 func (f *Filter) SetCorrupt(on bool) { f.corrupt.Store(on) }
 
 // Intercept returns what the node sends in place of m, or nil. It never changes m, which other nodes may share.
-func (f *Filter) Intercept(_ *peer.Peer, m wire.Message) wire.Message {
+func (f *Filter) Intercept(to *peer.Peer, m wire.Message) wire.Message {
 	if manifest, ok := m.(*wire.Manifest); ok && manifest.Proof.Header.Producer == f.self {
 		f.noteOwn(manifest.Proof)
 		return m
@@ -46,6 +47,9 @@ func (f *Filter) Intercept(_ *peer.Peer, m wire.Message) wire.Message {
 	switch {
 	case f.mute.Load():
 		if manner := f.manner.Load(); manner != nil {
+			if manifest, ok := m.(*wire.Manifest); ok && manner.Accuses && manifest.Depth == wire.Leaf {
+				f.noteMember(to)
+			}
 			return f.inManner(manner, m)
 		}
 		return f.withhold(m)

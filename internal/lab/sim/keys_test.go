@@ -136,6 +136,10 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 		"event.claim_lag":  adds(mute, `claim_lag = "most"`),
 		"event.covers":     adds(mute, "covers = true"),
 	}
+	// Only a network of several neighbourhoods has inquiries.
+	large := strings.NewReplacer("nodes = 10", "nodes = 80", "size = 100000", "size = 300000", "rate = 10", "rate = 0")
+	accuses := adds(`do = "mute", share = 0.4`, "accuses = true")
+	cases["event.accuses"] = pair{large.Replace(accuses.one), large.Replace(accuses.other)}
 	for _, kind := range []string{"kill", "power_loss", "pause", "partition", "join", "mute", "corrupt"} {
 		cases["event.do="+kind] = does(`do = "` + kind + `", share = 0.5`)
 	}

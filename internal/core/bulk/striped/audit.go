@@ -110,7 +110,7 @@ func (a *audit) ask() {
 	a.due, a.waiting = a.waiting[:n:n], a.waiting[n:]
 	var wait time.Duration
 	for range witnessesPerHop * f.hops(a.cell) {
-		w := a.witness()
+		w := f.witness(a.cell, a.mayWitness)
 		if w == nil {
 			break
 		}
@@ -120,16 +120,18 @@ func (a *audit) ask() {
 	a.timer.Reset(wait)
 }
 
-// witness draws another relay of the cell. Claimed rates play no part, so boasting wins no say.
-func (a *audit) witness() *peer.Peer {
-	f := a.flight
-	return a.cell.Pick(f.Env.Rand.Float64(), 1, func(p *peer.Peer) float64 {
-		m := f.members[p]
-		if !p.Usable(f.Env.Now()) || slices.Contains(a.asked, p) || m != nil && (m.declined || m.producer) ||
-			len(a.due) == 1 && a.due[0].To() == p {
+func (a *audit) mayWitness(p *peer.Peer) bool {
+	m := a.flight.members[p]
+	return !slices.Contains(a.asked, p) && (m == nil || !m.declined && !m.producer) && (len(a.due) > 1 || a.due[0].To() != p)
+}
+
+// witness draws a relay of a cell. Claimed rates play no part, so boasting wins no say.
+func (n *node) witness(cell route.Cell, fit func(*peer.Peer) bool) *peer.Peer {
+	return cell.Pick(n.Env.Rand.Float64(), 1, func(p *peer.Peer) float64 {
+		if !p.Usable(n.Env.Now()) || !fit(p) {
 			return 0
 		}
-		return max(p.OwnScore(f.Env.Now()), 0.01) * p.Promptness() / (nearLast + p.RTT).Seconds()
+		return max(p.OwnScore(n.Env.Now()), 0.01) * p.Promptness() / (nearLast + p.RTT).Seconds()
 	})
 }
 
@@ -173,6 +175,22 @@ func (a *audit) conclude() {
 	a.timer.Stop()
 	for _, t := range a.waiting {
 		a.timer.Within(t.by + auditGather - now)
+	}
+}
+
+// recall reroutes the stripes that wait for their audit with a delegate that has been found idle meanwhile.
+func (a *audit) recall() {
+	a.waiting = slices.DeleteFunc(a.waiting, func(t followed) bool {
+		if t.State() != handoff.Acked || !t.discredited() {
+			return false
+		}
+		a.flight.Env.Count("stripes_recalled")
+		t.failed = true
+		t.Fail()
+		return true
+	})
+	if len(a.waiting)+len(a.due) == 0 {
+		a.timer.Stop()
 	}
 }
 
@@ -249,7 +267,7 @@ func (f *flight) reviewNeighbours() {
 	var relays []*peer.Peer
 	total := 0.0
 	share := func(p *peer.Peer) float64 {
-		return f.lastHopWeight(route.Uplink(p)) * math.Pow(p.Score(now), 2) * p.Promptness()
+		return f.lastHopWeight(f.believed(p)) * math.Pow(p.Score(now), 2) * p.Promptness() * f.worth(p)
 	}
 	for _, p := range f.neighbours() {
 		if m := f.members[p]; p.Reachable && p.Usable(now) && (m == nil || !m.producer) {
@@ -259,7 +277,7 @@ func (f *flight) reviewNeighbours() {
 	type count struct{ due, done float64 }
 	counts := map[*peer.Class]count{}
 	for _, p := range relays {
-		if total > 0 && f.lastHopWeight(route.Uplink(p))*float64(len(relays)) >= total {
+		if total > 0 && f.lastHopWeight(f.believed(p))*float64(len(relays)) >= total {
 			c := counts[p.Class()]
 			c.due += 1 - math.Exp(-arrived*share(p)/total)
 			if m := f.members[p]; m != nil && m.delivered {

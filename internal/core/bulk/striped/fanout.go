@@ -83,14 +83,18 @@ func (f *flight) plan() *fanOut {
 	uplinks := []float64{own}
 	working := 1.0 // relays, each by its score: one that does no work is no part of the mean
 	var linked, unlinked []*peer.Peer
+	members := 0
 	for _, p := range neighbours {
+		if !p.Unanswering(now) {
+			members++
+		}
 		switch {
 		case !p.Reachable && len(p.Links) > 0:
 			linked = append(linked, p)
 		case !p.Reachable:
 			unlinked = append(unlinked, p)
 		case p.Usable(now):
-			uplinks = append(uplinks, route.Uplink(p)*p.Score(now))
+			uplinks = append(uplinks, f.believed(p)*p.Score(now)*f.worth(p))
 			working += p.Score(now)
 		}
 	}
@@ -104,7 +108,8 @@ func (f *flight) plan() *fanOut {
 
 	pushed, beta := f.meanPushed(), float64(f.header.Beta)
 	size := float64(max(f.layout.Size, block.LeastCounted))
-	all := float64(len(neighbours) * pushed * f.stripeBytes())
+	// Stripes beyond a wide push stand in for lost ones, and the silent are not pushed to.
+	all := float64(members * min(pushed, advice{push: widePush}.stripes(f.layout)) * f.stripeBytes())
 	bound, detour := usableBound*f.boundShare()*beta*size*float64(f.router.Buckets(f.Table.Depth())), f.farRoundTrips(0.5)
 	try := func(step int) (inTime, spread bool) {
 		f.fan.time = time.Duration(step) * planStep

@@ -13,6 +13,9 @@ import (
 
 // push has a peer push those of a block's first stripes that are not lost, all at once.
 func (r *rig) push(b sample, stripes int, comes func(stripe int) bool) {
+	for _, p := range r.Contacts {
+		r.hear(p) // the others push nothing, but are alive
+	}
 	for stripe := range stripes {
 		if comes(stripe) {
 			r.hear(r.Contacts[0], b.manifest(stripe, wire.Leaf))

@@ -96,6 +96,7 @@ func (f *flight) adopt(list *known.Search) {
 	data := f.layout.DataStripes()
 	f.list, f.seen, f.fan, f.reach = list, slices.Concat(f.seen[data:], f.seen[:data]), nil, 0
 	clear(f.received)
+	f.survey, f.offered = newSurvey(f.layout.Stripes()), 0
 	f.expect(known.Expected(list.Outline, f.finder.Holds()))
 	f.progress.tail = env.Never
 	for _, m := range f.members {
@@ -136,12 +137,15 @@ func (f *flight) allot(m *member, shreds int) {
 
 // reachOf returns how many stripes a top-up pushes to a member: as many for each that it needs as to this node, and at
 // most all that there are.
-func (f *flight) reachOf(m *member) int {
-	if f.list == nil || f.reach == 0 {
-		return f.reach
+func (f *flight) reachOf(m *member) int { return f.scaled(f.reach, m) }
+
+// scaled is reachOf for any reach.
+func (f *flight) scaled(reach int, m *member) int {
+	if f.list == nil || reach == 0 {
+		return reach
 	}
 	wide := advice{push: widePush}
-	return min(f.layout.Stripes(), f.reach*wide.stripes(f.shrunk(m.needs))/wide.stripes(f.shrunk(f.asked)))
+	return min(f.layout.Stripes(), reach*wide.stripes(f.shrunk(m.needs))/wide.stripes(f.shrunk(f.asked)))
 }
 
 // pushedTo returns how many stripes this node expects the last hop to push to a peer.

@@ -73,7 +73,10 @@ func (f *flight) whileHeld(wait time.Duration, work func()) {
 // spent. A later handoff brings its own shreds.
 func (s *strategy) shed(f *flight) {
 	f.sheds++
-	f.promised = 0
+	for _, l := range f.paced {
+		l.timer.Stop()
+	}
+	f.promised, f.paced = 0, nil
 	if f.mirror != nil {
 		f.mirror.changed = nil
 	}

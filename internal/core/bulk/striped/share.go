@@ -34,7 +34,7 @@ func (f *flight) shares(cell route.Cell, tried []*peer.Peer) func(*peer.Peer) fl
 	relays := slices.DeleteFunc(slices.Clone(cell.Relays), func(p *peer.Peer) bool { return !p.Usable(now) || slices.Contains(tried, p) })
 	trust := make([]float64, len(relays))
 	for i, p := range relays {
-		trust[i] = p.Score(now) * p.Score(now)
+		trust[i] = p.Score(now) * p.Score(now) * f.worth(p)
 	}
 
 	// One stripe costs a relay so many bytes. Together they send work, and none more than most.
@@ -43,7 +43,7 @@ func (f *flight) shares(cell route.Cell, tried []*peer.Peer) func(*peer.Peer) fl
 		// The table has only a sample of the cell's relays, which takes its part of a last hop like this node's own.
 		stripe, most = float64(len(f.neighbours())*f.stripeBytes()), float64(2*f.blockSizes(f.header.Beta+1))
 		for i, p := range relays {
-			work += trust[i] * min(usableBound*most, route.Uplink(p)*f.plan().time.Seconds())
+			work += trust[i] * min(usableBound*most, f.believed(p)*f.plan().time.Seconds())
 		}
 	} else {
 		stripe = float64(f.stripeBytes() << route.Digit)
@@ -55,9 +55,9 @@ func (f *flight) shares(cell route.Cell, tried []*peer.Peer) func(*peer.Peer) fl
 	most = min(most, work/float64(f.header.Beta)+1)
 
 	share := func(p *peer.Peer, deadlineMs int) float64 {
-		up := route.Uplink(p)
+		up := f.believed(p)
 		if !last {
-			up = min(up, upperUplink)
+			up = min(up, upperUplink*f.width())
 		}
 		if bytes := up * (time.Duration(deadlineMs)*time.Millisecond - p.RTT/2).Seconds(); bytes >= stripe {
 			return min(bytes, most)
@@ -71,5 +71,5 @@ func (f *flight) shares(cell route.Cell, tried []*peer.Peer) func(*peer.Peer) fl
 		}
 		return sum >= work
 	})
-	return func(p *peer.Peer) float64 { return share(p, deadlineMs) + route.Uplink(p)*leastShare }
+	return func(p *peer.Peer) float64 { return share(p, deadlineMs) + f.believed(p)*leastShare }
 }

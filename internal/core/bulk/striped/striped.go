@@ -30,6 +30,9 @@ type node struct {
 	intake  downlinkLoad
 	queue   queue
 	started env.Time
+	// publishes says that the node has pushed a block of its own.
+	publishes bool
+	standings standings
 	// dealing has this node's own flights that use the window of handoffs or wait for it, oldest first.
 	dealing []*flight
 	// forgotten has each producer's highest number whose budget has left the record of unfinished flights.
@@ -60,6 +63,7 @@ func New(p spread.Parts) spread.Strategy {
 	s := &strategy{node: n, flights: map[block.Ref]*flight{}}
 	s.queue.timer = p.Env.NewTimer(s.reviewQueue)
 	s.overflow = p.Env.NewTimer(func() { s.makeRoom(nil) })
+	n.standings.timer = p.Env.NewTimer(n.inquire)
 	return s
 }
 
@@ -96,6 +100,10 @@ func (s *strategy) Handle(from *peer.Peer, m wire.Message) {
 		}
 		seen.QueueMs = uint16(min(delay.Milliseconds(), math.MaxUint16))
 		s.Uplink.Reply(from, seen)
+	case *wire.Inquiry:
+		s.Uplink.Reply(from, s.standing())
+	case *wire.Idle:
+		s.onIdle(from, m)
 	case *wire.Decline:
 		if f := s.flights[m.Block]; f != nil {
 			f.onDecline(from)

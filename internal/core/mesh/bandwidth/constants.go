@@ -23,7 +23,7 @@ const (
 	initialUp, initialDown = 20 * wire.Mbit, 100 * wire.Mbit
 	// maxUnverified is how much of a configured rate is believed without proof. Few peers are fast
 	// enough to refute more.
-	maxUnverified = 1000 * wire.Mbit
+	maxUnverified = 4000 * wire.Mbit
 	// minRate keeps a node able to measure again.
 	minRate = 0.25 * wire.Mbit
 	// Of the latest window trains, two must agree to raise the estimate and all but one to lower it.

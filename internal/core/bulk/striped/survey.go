@@ -1,0 +1,132 @@
+package striped
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
+)
+
+// Stripes leave the producer in order. So one that is still missing long after later ones have come is lost, and a node need not
+// wait for the push to end to know how it fares, nor which relays have brought their share. See journal/idle-relays.md.
+
+// survey follows the front of a push, and judges the stripes behind it.
+type survey struct {
+	fronts []front // those that are not overdue yet, in order
+	// The stripes below judged are overdue, and came of them have come.
+	judged, came int
+	via          []*member // by place: who brought each stripe
+	// recent is the share that came of the latest overdue stripes.
+	recent float64
+	dues   []due // nil until the push is first found short
+}
+
+// front says that the stripes below end are overdue from a time on.
+type front struct {
+	end int
+	by  env.Time
+}
+
+// due is a relay's share of the last hop.
+type due struct {
+	*peer.Peer
+	share float64
+}
+
+func newSurvey(stripes int) survey { return survey{via: make([]*member, stripes), recent: 1} }
+
+// noteBrought takes a stripe of which the first shred has passed its check.
+func (f *flight) noteBrought(by *member, index int) {
+	s, now := &f.survey, f.Env.Now()
+	by.brought++
+	if s.via[index] != nil {
+		return
+	}
+	if s.via[index] = by; index < s.judged {
+		s.came++
+		s.recent = min(1, s.recent+1.0/sampleStripes)
+		f.enter(by.Peer, 0, 1)
+	}
+	if f.review.done || f.seen[index] != asLeaf {
+		return
+	}
+	if last := len(s.fronts) - 1; last < 0 || index >= s.fronts[last].end {
+		s.fronts = append(s.fronts, front{index + 1, now + f.farRoundTrips(frontSpread)})
+	}
+	overdue := s.judged
+	for len(s.fronts) > 0 && s.fronts[0].by <= now {
+		overdue = max(overdue, s.fronts[0].end)
+		if len(s.fronts) == 1 {
+			break
+		}
+		s.fronts = s.fronts[1:]
+	}
+	// Nor is a stripe late while the neighbourhood's uplinks explain it.
+	planned := float64(f.pushed) * float64(now-f.first-f.farRoundTrips(frontSpread)) / float64(max(f.plan().time, tick))
+	if overdue = min(overdue, int(planned), max(f.pushed, f.reach)); overdue >= s.judged+sampleStripes && f.collecting() {
+		f.judgeUpTo(overdue)
+		f.topUpAhead()
+	}
+}
+
+// judgeUpTo takes the stripes below end to be overdue. If many are missing, each relay is held to its share of those that came.
+func (f *flight) judgeUpTo(end int) {
+	s := &f.survey
+	if end <= s.judged {
+		return
+	}
+	stripes, came, brought := s.via[s.judged:end], 0, map[*peer.Peer]int{}
+	for _, m := range stripes {
+		if m != nil {
+			came++
+			brought[m.Peer]++
+		}
+	}
+	yield := float64(came) / float64(len(stripes))
+	s.judged, s.came, s.recent = end, s.came+came, (s.recent+yield)/2
+	short := yield < calmYield && !f.crowded() && !f.saturated()
+	if short && s.dues == nil {
+		s.dues = f.dues()
+	}
+	if short {
+		for _, d := range s.dues {
+			f.enter(d.Peer, d.share*float64(came), brought[d.Peer])
+			delete(brought, d.Peer)
+		}
+	}
+	for p, stripes := range brought {
+		f.enter(p, 0, stripes)
+	}
+	f.considerInquiry()
+}
+
+// dues returns the shares that senders are likely to give the neighbourhood's other relays.
+func (f *flight) dues() []due {
+	now, total := f.Env.Now(), 0.0
+	dues := make([]due, 0, len(f.neighbours()))
+	for _, p := range f.neighbours() {
+		if m := f.members[p]; p.Reachable && p.Key != f.header.Producer && (m == nil || !m.producer) {
+			d := due{p, f.lastHopWeight(f.believed(p)) * p.Score(now) * p.Score(now) * p.Promptness() * f.worth(p)}
+			dues, total = append(dues, d), total+d.share
+		}
+	}
+	for i := range dues {
+		dues[i].share /= total
+	}
+	return slices.DeleteFunc(dues, func(d due) bool { return !(d.share > 0) })
+}
+
+// topUpAhead tops up a push that is under way, if it will come short should the rest fare as its latest stripes have.
+func (f *flight) topUpAhead() {
+	s := &f.survey
+	if f.crowded() || f.saturated() {
+		return
+	}
+	yield := max(s.recent, 1/float64(f.header.Beta))
+	if float64(s.came)+yield*float64(max(f.pushed, f.reach)-s.judged) < float64(f.leastStripes()) {
+		f.topUp(s.judged + int(float64(f.wantedStripes()-s.came)/yield))
+	}
+	if f.reach > 0 {
+		f.repace(yield)
+	}
+}

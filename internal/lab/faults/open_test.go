@@ -16,8 +16,9 @@ import (
 var openSchedules = map[string]check.Kind{
 	// Several wiped nodes catch up at once under 9% loss, from one holder that is out of budget. Each stripe
 	// then takes several hops, and each hop a Seek, an Offer and two Pulls.
-	"50379f":  check.Slow,
-	"210200f": check.Slow,
+	"50379f": check.Slow,
+	// A downlink carries half of the chain, and a block that it could have carried in time waits behind older ones.
+	"77300016f": check.Slow,
 	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
 	"2028": check.Slow,
 	// A downlink is slower than the chain, and the first stripes of a greedy producer's pushes fill it before Done can stop them.

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -142,8 +143,19 @@ func TestAReaderGetsALookalikeOnANodeThatLacksTheVersionThatItHasHad(t *testing.
 
 func TestAReaderThatHasMetNoForkGetsALookalikeOnANodeThatLacksItsBranch(t *testing.T) {
 	t.Parallel()
+	wantLookalikeWithoutItsBranch(t, block.V3)
+}
+
+func TestWithoutHeaderVersion3AReaderGetsALookalikeOfAnAnchor(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "the stream hands the blocks over")
+	wantLookalikeWithoutItsBranch(t, block.V2)
+}
+
+// The key signs version 2 whatever the network file says, as a hostile one would.
+func wantLookalikeWithoutItsBranch(t *testing.T, inFile block.Version) {
 	w := relayWorld(t)
+	w.setNetwork(w.nodes, func(to *network.Network) { to.HeaderVersion = inFile })
 	first := w.nodes[1].branch(nil, 1)[0]
 	w.spread(first)
 	w.isolate(1)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
@@ -21,6 +22,7 @@ func (c *Chain) SetNetwork(n *network.Network) {
 // relist applies the node's lists, with what the trusted nodes have added.
 func (c *Chain) relist() {
 	n := c.agreement.Network()
+	c.node.Store.SaltPositions(n.HeaderVersion == block.V3)
 	c.keys.Reprice(c.node.Network.Limits, n.Limits)
 	c.limiter.Reprice(c.node.Network.Limits, n.Limits)
 	changed := !c.node.Network.SameProducers(n)

@@ -17,6 +17,11 @@ type LongLineage struct {
 	Tail  Digest
 }
 
+// Agrees reports whether two lineages are the same as far as both are known.
+func (l LongLineage) Agrees(other LongLineage) bool {
+	return l.Short == other.Short && (l.Tail == other.Tail || l.Tail == Digest{} || other.Tail == Digest{})
+}
+
 // Lineage stands for the bodies of this block and all before it. It leaves out how they were signed,
 // so a history that is published again with the same links has its old lineage, whatever its labels, redundancy or ranks.
 func (h *Header) Lineage() Ref { return h.LongLineage().Short }

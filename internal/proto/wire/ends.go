@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/larkcast/larkcast/internal/proto/block"
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+)
 
 // The messages by which nodes share what they remember of forks that have expired.
 const (
@@ -47,6 +51,7 @@ type SavedEnd struct {
 	// Beside, unless it is zero, is the number of a later block that does not descend from it, and Lineage is that block's.
 	Beside  uint64
 	Lineage block.Ref
+	Tail    block.Digest // of that lineage, if the block is of version 3
 }
 
 // Type implements Message.
@@ -81,4 +86,9 @@ func (m *SavedEnds) code(c *coder) {
 		varint(c, &e.Beside)
 		u64(c, &e.Lineage)
 	})
+	long := slices.ContainsFunc(m.Ends, func(e SavedEnd) bool { return e.Tail != block.Digest{} })
+	omissible(c, &long, func(c *coder, long *bool) { c.flags(long) })
+	for i := 0; long && i < len(m.Ends); i++ {
+		c.fixed(m.Ends[i].Tail[:])
+	}
 }

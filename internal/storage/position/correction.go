@@ -47,7 +47,9 @@ func (t *tree) asHanded(b Block) Block {
 	return b
 }
 
-func rejectedID(b Block) uint32 { return ^uint32(refOf(b.Ref())) }
+func rejectedID(b Block) uint32 { return ^headerID(b) }
+
+func headerID(b Block) uint32 { return uint32(b.Ref() >> 32) }
 
 func (t *tree) findCorrections(v *view) {
 	for i := range v.blocks {
@@ -63,9 +65,8 @@ func (t *tree) findCorrections(v *view) {
 // tookCorrected reports whether a reader that has a correction's body has had it as accepted, or chose to begin after it.
 func (t *tree) tookCorrected(v *view, b *verdict) bool {
 	return b.Seq <= t.began || v.find(b.Seq, func(twin *verdict) bool {
-		header := refOf(twin.Ref())
-		names := func(end *branch) bool { return end.refAt(b.Seq).fits(twin.Ref()) }
-		return twin.corrects && twin.Hash == b.Hash && (slices.Contains(t.had, uint32(header)) || slices.ContainsFunc(t.branches, names))
+		names := func(end *branch) bool { return end.refAt(b.Seq).fits(twin.own()) }
+		return twin.corrects && twin.Hash == b.Hash && (slices.Contains(t.had, headerID(twin.Block)) || slices.ContainsFunc(t.branches, names))
 	}) != nil
 }
 
@@ -74,7 +75,7 @@ func (t *tree) tookCorrected(v *view, b *verdict) bool {
 // So the mark remembers those while there is room. It does the same for a block whose ref names another body too.
 func (t *tree) nameHeader(b Block, on *branch, versions []Block) {
 	alike := func(other Block) bool {
-		return other.Hash != b.Hash && (refOf(b.Lineage).half().names(other) || refOf(other.Lineage).half().names(b))
+		return other.Hash != b.Hash && (t.salt.refTo(b).half().names(other) || t.salt.refTo(other).half().names(b))
 	}
 	if slices.ContainsFunc(versions, alike) {
 		t.had = putFirst(t.had, Position{b.Producer, b.Seq, b.Hash}.checksum(), maxHad)
@@ -83,13 +84,13 @@ func (t *tree) nameHeader(b Block, on *branch, versions []Block) {
 		t.had = putFirst(t.had, rejectedID(b), maxHad)
 	}
 	if slices.ContainsFunc(versions, func(other Block) bool { return t.correctedBy(b, other) }) {
-		t.branches = append(t.branches, on.upTo(b.Seq, b.Ref()))
+		t.branches = append(t.branches, on.upTo(b.Seq, t.salt.refOf(b.own())))
 		return
 	}
 	for _, twin := range versions {
 		relabelled := func(other Block) bool { return relabels(twin, other) }
 		if !b.Rejected && twin.Hash == b.Hash && (twin.Replaces && len(versions) == 1 || slices.ContainsFunc(versions, relabelled)) {
-			t.had = putFirst(t.had, uint32(refOf(twin.Ref())), maxHad)
+			t.had = putFirst(t.had, headerID(twin), maxHad)
 		}
 	}
 }

@@ -19,9 +19,9 @@ const (
 // Block is a block that a node holds.
 type Block struct {
 	*block.Header
-	Lineage block.Ref     // the header's, worked out once
-	Saved   time.Duration // on the store's clock
-	Serial  uint64        // rises in the order of saving, within one run
+	Lineage block.LongLineage // the header's, worked out once
+	Saved   time.Duration     // on the store's clock
+	Serial  uint64            // rises in the order of saving, within one run
 	// Archived says that it was fetched from before the node's history, or that its number has expired here.
 	Archived bool
 	// Unasked says that it is Archived, but came inside the window and for no reader.
@@ -50,6 +50,8 @@ type History interface {
 	SavedSince(serial uint64) (numbers []uint64, present uint64)
 	// ShowsFork reports whether the node knows of a fork that may begin at a number or below it.
 	ShowsFork(seq uint64) bool
+	// Salt returns the one for a mark that has none, or zero while the network may have nodes that cannot read such marks.
+	Salt() Salt
 	// Outdated reports whether a block has expired for the readers that began after a number.
 	Outdated(b Block, began uint64) bool
 }

@@ -52,6 +52,7 @@ func bySaving(a, b Block) int {
 // through moves a mark over a block, and over the lower ones that pass the test which before returns for it.
 func (m Mark) through(at Position, history History, network Network, before func(*view, Block) func(Block) bool) Mark {
 	r := NewReader(m, history, new(Memory))
+	r.takeSalt()
 	r.lookAtAll(max(m.Seq+1, at.Seq), append(anchoredNumbers(at.Seq), at.Seq)...)
 	last := r.view.find(at.Seq, func(b *verdict) bool { return b.Hash == at.Hash && !b.corrects })
 	if last == nil {
@@ -75,6 +76,7 @@ func (m Mark) through(at Position, history History, network Network, before func
 // All returns the mark of a reader that went on from m to a position, and took every held block up to its number.
 func (m Mark) All(at Position, history History, network Network) Mark {
 	r := NewReader(m, history, new(Memory))
+	r.takeSalt()
 	r.vague = max(r.vague, r.began) // an application that has had every block may have had more than the node holds
 	r.lookAtAll(at.Seq, anchoredNumbers(at.Seq)...)
 	r.takeAll(network, func(b Block) bool { return b.Seq < at.Seq || b.Hash == at.Hash })
@@ -89,7 +91,7 @@ func (r *Reader) takeAll(network Network, match func(Block) bool) {
 		if b := &r.view.blocks[i]; !b.owed() {
 			continue
 		} else if b.Folded && r.view.blocks[i-1].Seq == r.Seq && match(b.Block) {
-			r.main().extendToParent(b.Block, b.Seq-1)
+			r.main().extend(b.Seq-1, r.salt.refOf(b.ParentLineage()), b.Seq-1)
 			r.Seq, r.Hash, b.proven = b.Seq-1, b.Prev, true
 		}
 		r.view.unfold(r.history, i)

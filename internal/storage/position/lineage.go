@@ -24,12 +24,16 @@ const (
 const (
 	afterBlock   = 'l' // the Position is the mark's
 	afterSibling = 's' // the Position is a sibling's, so the text has the mark's hash too
+	// saltedCase is taken from either for a salted mark, and makes it a capital. The salt then comes first.
+	saltedCase = 'l' - 'L'
 )
 
 const (
 	sealSize = 3
 	// plainSize makes the 130 characters that a lineage may have without forks.
 	plainSize = 96
+	// saltedSize is what a salted one has on top of that: the salt, and the high half of its end.
+	saltedSize = 2 * refSize
 )
 
 // ErrLineage is the error of text that is not a lineage.
@@ -51,11 +55,18 @@ func (m Mark) LineageAt(last Position) Lineage {
 	}
 	b := append(make([]byte, 0, 256), afterBlock)
 	if last != m.Position {
-		b = append(append(b[:0], afterSibling), m.Hash[:]...)
+		b[0] = afterSibling
+	}
+	if m.salt != 0 {
+		b = binary.BigEndian.AppendUint32(b, uint32(m.salt))
+		b[0] -= saltedCase
+	}
+	if last != m.Position {
+		b = append(b, m.Hash[:]...)
 	}
 	b = binary.BigEndian.AppendUint32(b, uint32(m.network)^m.checksum())
 	b = appendUvarints(b, m.Seq, uint64(len(m.ends)))
-	if b[0] == afterBlock && m.canSeal(len(b)-1) {
+	if last == m.Position && m.canSeal(len(b)-1) {
 		b[len(b)-1] |= 0x80
 		b = append(b, "\x00"+m.ends+m.anchors+m.seal()...)
 	} else {
@@ -77,19 +88,28 @@ func (p Position) seal() string {
 // canSeal reports whether a seal fits a lineage with some bytes before its ends, and would not complete anchors that are cut short.
 func (m Mark) canSeal(before int) bool {
 	size, t := before+len(m.ends)+len(m.anchors)+crc32.Size, m.tree()
+	if m.salt != 0 {
+		size -= saltedSize
+	}
 	return (size+1+sealSize <= plainSize || size > plainSize) && t.packAnchors(m.ends) == m.anchors
 }
+
+// kind returns the first character of a lineage as it is without a salt.
+func (l Lineage) kind() byte { return l[0] | saltedCase }
 
 // unpack returns a mark that lacks its producer, after a block its hash too, and whose network is still tied to those.
 func (l Lineage) unpack() (m Mark, seal string, _ error) {
 	b, err := lineageText.AppendDecode([]byte{l[0]}, []byte(l[1:]))
 	end := len(b) - crc32.Size
-	known := l[0] == afterBlock || l[0] == afterSibling
+	known := l.kind() == afterBlock || l.kind() == afterSibling
 	if !known || err != nil || end < 1 || crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
 		return Mark{}, "", ErrLineage
 	}
 	in := input{rest: b[1:end]}
-	if l[0] == afterSibling {
+	if l[0] != l.kind() {
+		m.salt = Salt(in.uint32())
+	}
+	if l.kind() == afterSibling {
 		m.Hash = in.hash()
 	}
 	m.network, m.Seq = Network(in.uint32()), in.uvarint()
@@ -118,15 +138,15 @@ func Parse(at Position, l Lineage) (Mark, error) {
 		return unknown(at), nil
 	}
 	if old, ok := l.old(); ok {
-		return oldMark{Position: at, ref: ref(old), depth: old >> 32}.mark(), nil
+		return oldMark{Position: at, ref: ref{low: uint32(old)}, depth: old >> 32}.mark(), nil
 	}
 	m, seal, err := l.unpack()
 	switch {
 	case err != nil:
 		return Mark{}, err
-	case at.Seq > m.Seq || l[0] == afterBlock && at.Seq < m.Seq, seal != "" && at.Hash != ident.Hash{} && seal != at.seal():
+	case at.Seq > m.Seq || l.kind() == afterBlock && at.Seq < m.Seq, seal != "" && at.Hash != ident.Hash{} && seal != at.seal():
 		return Mark{}, ErrNoLineage
-	case l[0] == afterBlock:
+	case l.kind() == afterBlock:
 		m.Hash = at.Hash
 	}
 	m.Producer = at.Producer

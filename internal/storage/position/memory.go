@@ -15,6 +15,7 @@ const Remembered = 1 << 15
 type Memory struct {
 	numbered  recent // the blocks that took a number
 	contested recent // siblings and the versions beside them, which a long run without forks must not push out
+	salt      Salt   // of one of the stream's marks, since a cursor is shortest if they share it
 }
 
 // recent is a set that forgets its older half when it is full. An entry is true if its block was handed over as accepted.

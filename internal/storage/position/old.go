@@ -142,7 +142,7 @@ func (list OldList) Parse() (_ []Mark, ok bool) {
 	var all []oldMark
 	trails, refs := input{rest: list.Trails}, input{rest: list.Refs}
 	for len(trails.rest) > 0 {
-		old := oldMark{Position: trails.position(), ref: ref(refs.uint32())}
+		old := oldMark{Position: trails.position(), ref: ref{low: refs.uint32()}}
 		length := trails.uvarint()
 		if length > min(maxTrail, old.Seq-1) {
 			return nil, false
@@ -151,7 +151,7 @@ func (list OldList) Parse() (_ []Mark, ok bool) {
 			old.trail = append(old.trail, trails.uint32())
 		}
 		for i := range old.ring {
-			old.ring[i] = ref(refs.uint32())
+			old.ring[i] = ref{low: refs.uint32()}
 		}
 		all = append(all, old)
 	}
@@ -197,7 +197,7 @@ func ParseOldCursor(prefix string, b []byte) (_ []Mark, ok bool) {
 		return marks, ok && !in.short
 	case "c4":
 		for len(in.rest) > 0 {
-			old := oldMark{Position: Position{Producer: ident.Key(in.hash()), Hash: in.hash()}, ref: ref(in.uint32())}
+			old := oldMark{Position: Position{Producer: ident.Key(in.hash()), Hash: in.hash()}, ref: ref{low: in.uint32()}}
 			old.Seq = in.uvarint()
 			all = append(all, old)
 		}

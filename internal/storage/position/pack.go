@@ -2,6 +2,7 @@ package position
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"math"
@@ -36,6 +37,15 @@ func (in *input) uint32() uint32 {
 	var b [4]byte
 	copy(b[:], in.bytes(4))
 	return binary.BigEndian.Uint32(b[:])
+}
+
+func (in *input) ref(salt Salt) ref { return ref{low: in.uint32(), salt: salt} }
+
+// high reads the high half of a branch's end.
+func (in *input) high(b *branch) {
+	if high := in.uint32(); b.ref.known() && high != 0 {
+		b.ref.high = high
+	}
 }
 
 func (in *input) uint64() uint64 { return uint64(in.uint32())<<32 | uint64(in.uint32()) }
@@ -73,7 +83,7 @@ func appendUvarints(b []byte, numbers ...uint64) []byte {
 // Mark packs a tree.
 func (t *tree) Mark() Mark {
 	ends := t.packEnds()
-	return Mark{Position: t.Position, ends: ends, anchors: t.packAnchors(ends), network: t.network}
+	return Mark{Position: t.Position, ends: ends, anchors: t.packAnchors(ends), network: t.network, salt: t.salt}
 }
 
 // What comes between the branches of a mark and their claims.
@@ -86,10 +96,10 @@ const (
 // packEnds leaves out the zeros at the end, so that a reader that has met no fork or gap has only a ref.
 func (t *tree) packEnds() string {
 	main := t.main()
-	b := binary.BigEndian.AppendUint32(make([]byte, 0, 64), uint32(main.ref))
+	b := binary.BigEndian.AppendUint32(make([]byte, 0, 64), main.ref.low)
 	b = appendUvarints(b, main.first-main.low, t.vague, main.low-1, t.siblings, uint64(len(t.branches)-1))
 	for _, end := range t.branches[1:] {
-		b = binary.BigEndian.AppendUint32(b, uint32(end.ref))
+		b = binary.BigEndian.AppendUint32(b, end.ref.low)
 		b = appendUvarints(b, t.Seq-end.last, end.low, end.first-end.low)
 	}
 	if s := t.summary; t.forgot {
@@ -116,28 +126,33 @@ func (t *tree) packEnds() string {
 // Any other branch has only those above the ones that it shares with the main branch.
 // Where the reader began and what it has settled and had come last, since to forget those also causes only repeats.
 // After a fork the upper halves of the ends follow.
+// A salted mark begins with that of its main branch, without which a V2 block cannot be seen to follow a V3 one.
 func (t *tree) packAnchors(ends string) string {
 	numbers, b := anchoredNumbers(t.Seq), make([]byte, 0, 128)
+	if t.salt != 0 {
+		b = binary.BigEndian.AppendUint32(b, t.main().ref.high)
+	}
+	least := len(b)
 	uppers, had := t.uppers(ends), t.packHad()
 	hasTail := t.began > 0 || len(t.settled)+len(had)+len(uppers) > 0
 	for i, end := range t.branches {
 		own := end.among(numbers)
 		for len(own) > 0 {
-			seq, implied := own[len(own)-1], ref(0)
+			seq, implied := own[len(own)-1], ref{}
 			if i > 0 {
 				implied = t.main().anchorAt(seq)
 			}
-			if end.anchorAt(seq).half() != implied.half() {
+			if end.anchorAt(seq).low != implied.low {
 				break
 			}
 			own = own[:len(own)-1]
 		}
 		if len(own) == 0 && !hasTail {
-			return ""
+			return string(b[:least])
 		}
 		b = append(b, byte(len(own)))
 		for _, seq := range own {
-			b = binary.BigEndian.AppendUint32(b, uint32(end.anchorAt(seq)))
+			b = binary.BigEndian.AppendUint32(b, end.anchorAt(seq).low)
 		}
 	}
 	if hasTail {
@@ -180,12 +195,12 @@ func (t *tree) unpackHad(ids []uint32) {
 // uppers returns the upper halves of a fork's ends, after a checksum of those. An earlier release takes them for
 // settled records, and so keeps them while it moves the ends.
 func (t *tree) uppers(ends string) []uint32 {
-	if len(t.branches) == 1 || !slices.ContainsFunc(t.branches, func(b *branch) bool { return b.ref != b.ref.half() }) {
+	if len(t.branches) == 1 || !slices.ContainsFunc(t.branches, func(b *branch) bool { return b.ref.high != 0 }) {
 		return nil
 	}
 	ids := []uint32{crc32.ChecksumIEEE([]byte(ends))}
 	for _, end := range t.branches {
-		ids = append(ids, uint32(end.ref>>32))
+		ids = append(ids, end.ref.high)
 	}
 	return ids
 }
@@ -208,14 +223,17 @@ func (m Mark) tree() tree {
 		return t
 	}
 	numbers, in := anchoredNumbers(t.Seq), input{rest: []byte(m.anchors)}
+	if t.salt != 0 {
+		in.high(t.main())
+	}
 	for _, end := range t.branches {
 		own := in.uvarint()
 		for i, seq := range end.among(numbers) {
 			a := anchor{seq, t.main().anchorAt(seq)}
 			if uint64(i) < own {
-				a.ref = ref(in.uint32())
+				a.ref = in.ref(t.salt)
 			}
-			if a.ref != 0 && !in.short {
+			if a.ref.known() && !in.short {
 				end.anchors = append(end.anchors, a)
 			}
 		}
@@ -228,23 +246,21 @@ func (m Mark) tree() tree {
 		return t
 	}
 	for _, end := range t.branches {
-		if upper := ref(in.uint32()); end.ref != 0 {
-			end.ref |= upper << 32
-		}
+		in.high(end)
 	}
 	return t
 }
 
 func (m Mark) unpackEnds() tree {
 	if m.ends == "" {
-		return oldTree(m.Position, 0, 0)
+		return oldTree(m.Position, ref{}, 0)
 	}
 	in, main := input{rest: []byte(m.ends)}, &branch{last: m.Seq}
-	t := tree{Position: m.Position, network: m.network, branches: []*branch{main}}
-	main.ref, main.first, t.vague, main.low, t.siblings = ref(in.uint32()), in.uvarint(), in.uvarint(), in.uvarint()+1, in.uvarint()
+	t := tree{Position: m.Position, network: m.network, salt: m.salt, branches: []*branch{main}}
+	main.ref, main.first, t.vague, main.low, t.siblings = in.ref(t.salt), in.uvarint(), in.uvarint(), in.uvarint()+1, in.uvarint()
 	main.first += main.low
 	for range min(in.uvarint(), MaxEnds) {
-		end := &branch{ref: ref(in.uint32()), last: m.Seq - in.uvarint(), low: in.uvarint()}
+		end := &branch{ref: in.ref(t.salt), last: m.Seq - in.uvarint(), low: in.uvarint()}
 		end.first = end.low + in.uvarint()
 		t.branches = append(t.branches, end)
 	}
@@ -286,12 +302,43 @@ const (
 	flagBits = iota
 )
 
+// No ends are as short as these lengths, so earlier releases refuse them.
+const (
+	sameSalt = 1 // the mark has the last salt of the list, and ends of refSize
+	ownSalt  = 2 // the salt and the true length follow
+)
+
+// appendShape appends a mark's flags, its salt and the length of its ends. last is the latest salt in the list.
+func (m Mark) appendShape(b []byte, flags uint64, last Salt) []byte {
+	switch size := uint64(len(m.ends)); {
+	case m.salt == 0:
+		return appendUvarints(b, size<<flagBits|flags)
+	case m.salt == last && size == refSize:
+		return appendUvarints(b, sameSalt<<flagBits|flags)
+	default:
+		return appendUvarints(binary.BigEndian.AppendUint32(appendUvarints(b, ownSalt<<flagBits|flags), uint32(m.salt)), size)
+	}
+}
+
+// shape undoes appendShape.
+func (in *input) shape(last Salt) (flags uint64, salt Salt, size uint64) {
+	switch flags = in.uvarint(); flags >> flagBits {
+	case sameSalt:
+		return flags, last, refSize
+	case ownSalt:
+		return flags, Salt(in.uint32()), in.uvarint()
+	default:
+		return flags, 0, flags >> flagBits
+	}
+}
+
 // AppendMarks appends the binary form of marks.
 func AppendMarks(b []byte, marks []Mark) []byte {
 	var network Network
+	var salt Salt
 	b = slices.Grow(b, len(marks)*(Size+refSize))
 	for _, m := range marks {
-		flags := uint64(len(m.ends)) << flagBits
+		var flags uint64
 		if m.network != network {
 			flags |= newNetwork
 		}
@@ -299,7 +346,8 @@ func AppendMarks(b []byte, marks []Mark) []byte {
 			flags |= hasAnchors
 		}
 		b = append(append(b, m.Producer[:]...), m.Hash[:]...)
-		b = append(appendUvarints(b, m.Seq, flags), m.ends...)
+		b = append(m.appendShape(appendUvarints(b, m.Seq), flags, salt), m.ends...)
+		salt = cmp.Or(m.salt, salt)
 		if network = m.network; flags&newNetwork != 0 {
 			b = binary.BigEndian.AppendUint32(b, uint32(network))
 		}
@@ -313,10 +361,11 @@ func AppendMarks(b []byte, marks []Mark) []byte {
 // ParseMarks undoes AppendMarks. It leaves out a mark from before the first block.
 func ParseMarks(b []byte) (marks []Mark, ok bool) {
 	var network Network
+	var lastSalt Salt
 	for in := (input{rest: b}); len(in.rest) > 0; {
 		m := Mark{Position: Position{Producer: ident.Key(in.hash()), Hash: in.hash(), Seq: in.uvarint()}}
-		flags := in.uvarint()
-		m.ends = string(in.bytes(flags >> flagBits))
+		flags, salt, size := in.shape(lastSalt)
+		m.ends, m.salt, lastSalt = string(in.bytes(size)), salt, cmp.Or(salt, lastSalt)
 		if flags&newNetwork != 0 {
 			network = Network(in.uint32())
 		}

@@ -55,6 +55,7 @@ type Mark struct {
 	ends    string
 	anchors string  // may be cut short anywhere
 	network Network // of the node that handed over the Position's block
+	salt    Salt
 }
 
 // Begin returns the mark of a new reader that wants nothing up to a position.
@@ -71,7 +72,7 @@ func (m Mark) Skip(last uint64) Mark {
 	}
 	t := m.tree()
 	began := t.began
-	if t.main().ref == 0 && t.main().below != noVersion {
+	if !t.main().ref.known() && t.main().below != noVersion {
 		began = t.Seq // no ref will name the blocks before the gap
 	}
 	t.skip(last)

@@ -34,6 +34,7 @@ type Reader struct {
 
 // NewReader returns a reader at a mark. The readers of one stream share a memory.
 func NewReader(m Mark, history History, memory *Memory) *Reader {
+	memory.salt = cmp.Or(memory.salt, m.salt)
 	return &Reader{tree: m.Firm().tree(), history: history, memory: memory, seed: maphash.MakeSeed()}
 }
 
@@ -106,7 +107,8 @@ func (r *Reader) Orphans() (parents []Position, unheld []uint64) {
 func (r *Reader) Began() uint64 { return r.began }
 
 // Missed reports whether the reader has passed the number of a branch's end, since its start, without taking that block.
-func (r *Reader) Missed(end Position, lineage block.Ref) (perhaps, surely bool) {
+func (r *Reader) Missed(h *block.Header) (perhaps, surely bool) {
+	end, lineage := Position{h.Producer, h.Seq, h.Hash}, h.LongLineage()
 	took := func(b *branch) bool { return b.ref.fits(lineage) || b.anchorAt(end.Seq).fits(lineage) }
 	perhaps = r.began < end.Seq && end.Seq <= r.Seq && end != r.Position && !slices.ContainsFunc(r.branches, took)
 	return perhaps, perhaps && end.Seq > r.vague
@@ -114,19 +116,28 @@ func (r *Reader) Missed(end Position, lineage block.Ref) (perhaps, surely bool) 
 
 // Link names a block with its history.
 type Link struct {
-	Seq     uint64    `json:"seq"`
-	Lineage block.Ref `json:"lineage"`
+	Seq     uint64       `json:"seq"`
+	Lineage block.Ref    `json:"lineage"`
+	Tail    block.Digest `json:"tail,omitzero"` // of a V3 block's lineage
+}
+
+// LinkTo returns the link that names a block.
+func LinkTo(h *block.Header) Link {
+	l := blockOf(h).link()
+	return Link{h.Seq, l.Short, l.Tail}
 }
 
 // Lacks reports whether the reader has passed a block's number, since its start, and none of its branches can run through that block.
 // No branch through a block beside it does. The mark remembers a yes among what it has had, since its anchors move on.
 func (r *Reader) Lacks(h *block.Header, beside []Link) bool {
 	p := Position{h.Producer, h.Seq, h.Hash}
-	_, surely := r.Missed(p, h.Lineage())
+	_, surely := r.Missed(h)
 	own, _ := r.namesAt(h)
 	unnamed := func(b *branch) bool {
-		passes := func(other Link) bool { return other.Seq != 0 && b.refAt(other.Seq).fits(other.Lineage) }
-		return b.low <= h.Seq && h.Seq <= b.last && b.refAt(h.Seq) == 0 && (h.Seq < b.first || !slices.ContainsFunc(beside, passes))
+		passes := func(other Link) bool {
+			return other.Seq != 0 && b.refAt(other.Seq).fits(block.LongLineage{Short: other.Lineage, Tail: other.Tail})
+		}
+		return b.low <= h.Seq && h.Seq <= b.last && !b.refAt(h.Seq).known() && (h.Seq < b.first || !slices.ContainsFunc(beside, passes))
 	}
 	if !surely || own || r.Had(p) || !r.lacked(h) && slices.ContainsFunc(r.branches, unnamed) {
 		return false
@@ -143,7 +154,7 @@ func (r *Reader) Avoided(h *block.Header) bool {
 
 // CameBy reports whether the reader's own branch names a block.
 func (r *Reader) CameBy(h *block.Header) bool {
-	return r.main().refAt(h.Seq).names(Block{Header: h, Lineage: h.Lineage()})
+	return r.main().refAt(h.Seq).names(blockOf(h))
 }
 
 // Unsure reports whether the reader has gone beyond a block's number, since its start, and nothing says which version it took.
@@ -165,8 +176,8 @@ func (r *Reader) NamesBetween(first, last uint64, anchors bool) bool {
 func (r *Reader) namesAt(h *block.Header) (own, other bool) {
 	for _, b := range r.branches {
 		named := b.refAt(h.Seq)
-		same := named.names(Block{Header: h, Lineage: h.Lineage()})
-		own, other = own || same, other || !same && named != 0
+		same := named.names(blockOf(h))
+		own, other = own || same, other || !same && named.known()
 	}
 	return own, other
 }
@@ -256,9 +267,14 @@ func (r *Reader) lookAtAll(last uint64, near ...uint64) {
 		}
 	}
 	if r.forgot {
-		r.summary = summary{}
-		r.summary.extend(r.view, r.vague)
+		r.summarize()
 	}
+}
+
+// summarize makes the summary anew, from a view of every held block.
+func (r *Reader) summarize() {
+	r.summary = summary{}
+	r.summary.extend(r.view, r.vague)
 }
 
 // Take moves the reader over the block that is Owed or, if none is, over one of the next number.
@@ -269,11 +285,12 @@ func (r *Reader) Take(h *block.Header, network Network) {
 		r.dropTrail()
 		r.lookAtAll(r.Seq + 1)
 	}
-	next, unnamed := h.Seq > r.Seq, r.main().ref == 0
+	r.takeSalt()
+	next, unnamed := h.Seq > r.Seq, !r.main().ref.known()
 	versions := r.history.Between(h.Seq, h.Seq)
 	rejected := slices.ContainsFunc(versions, func(held Block) bool { return held.Rejected && held.SameBlock(h) })
 	r.remember(Position{h.Producer, h.Seq, h.Hash}, !rejected)
-	r.take(Block{Header: h, Lineage: h.Lineage(), Rejected: rejected}, versions, network)
+	r.take(Block{Header: h, Lineage: h.LongLineage(), Rejected: rejected}, versions, network)
 	if next {
 		r.view = nil
 	}
@@ -291,7 +308,7 @@ func (r *Reader) take(b Block, versions []Block, network Network) {
 	left := r.main()
 	on := left
 	if b.Seq > r.Seq && r.name().precedes(&verdict{Block: b}) {
-		on.extend(b, b.Seq)
+		on.extend(b.Seq, r.salt.refTo(b), b.Seq)
 	} else {
 		if r.view == nil {
 			r.look(r.Seq-1, r.Seq+1)
@@ -309,7 +326,7 @@ func (r *Reader) take(b Block, versions []Block, network Network) {
 	if b.Seq > r.Seq {
 		r.branches[slices.Index(r.branches, on)], r.branches[0] = left, on
 		r.Position, r.network, r.siblings = Position{b.Producer, b.Seq, b.Hash}, network, 0
-		if left.ref == 0 {
+		if !left.ref.known() {
 			r.nameOrForget(left)
 		}
 	}
@@ -325,7 +342,7 @@ func (r *Reader) take(b Block, versions []Block, network Network) {
 // nameOrForget follows the leaving of a branch whose end only the Position's hash named.
 func (r *Reader) nameOrForget(left *branch) {
 	if end := r.view.find(left.last, func(held *verdict) bool { return held.by == left }); end != nil {
-		left.ref = refOf(end.Lineage)
+		left.ref = r.salt.refTo(end.Block)
 	} else {
 		r.forget(left)
 	}
@@ -354,7 +371,7 @@ func (r *Reader) link(b Block) *branch {
 	}
 	on := r.branchBefore(b)
 	r.keepParent(b)
-	on.extend(b, max(r.Seq, b.Seq))
+	on.extend(b.Seq, r.salt.refTo(b), max(r.Seq, b.Seq))
 	child := r.view.find(b.Seq+1, func(next *verdict) bool {
 		return slices.Contains(r.branches, next.by) && next.by.first == next.Seq && next.Follows(b.Header)
 	})
@@ -370,7 +387,7 @@ func (r *Reader) link(b Block) *branch {
 func (r *Reader) branchBefore(b Block) *branch {
 	if below := r.view.beforeFold(b.Seq); below != nil && below.proven {
 		below.by = r.link(below.Block)
-		below.by.extendToParent(b, r.Seq)
+		below.by.extend(b.Seq-1, r.salt.refOf(b.ParentLineage()), r.Seq)
 		return below.by
 	}
 	parent := r.view.find(b.Seq-1, func(held *verdict) bool { return held.taken && b.Follows(held.Header) })
@@ -378,19 +395,19 @@ func (r *Reader) branchBefore(b Block) *branch {
 		parent.by = r.link(parent.Block)
 	}
 	for _, end := range r.branches {
-		isParent := end.ref != 0 && end.ref.fits(b.Parent) || parent != nil && end.ref.names(parent.Block)
+		isParent := end.ref.known() && end.ref.fits(b.ParentLineage()) || parent != nil && end.ref.names(parent.Block)
 		if end.last == b.Seq-1 && isParent && (end != r.main() || b.Prev == r.Hash) {
 			return end
 		}
 	}
 	fresh := &branch{low: b.Seq, first: b.Seq, last: b.Seq - 1}
 	sharesTakenParent := func(held *verdict) bool {
-		return held.by != nil && held.by.first < b.Seq && held.Prev == b.Prev && held.Parent == b.Parent
+		return held.by != nil && held.by.first < b.Seq && held.Prev == b.Prev && held.ParentLineage().Agrees(b.ParentLineage())
 	}
 	if parent != nil {
-		fresh = parent.by.upTo(parent.Seq, parent.Lineage)
+		fresh = parent.by.upTo(parent.Seq, r.salt.refTo(parent.Block))
 	} else if other := r.view.find(b.Seq, sharesTakenParent); other != nil { // which the node may have pruned
-		fresh = other.by.upTo(b.Seq-1, b.Parent)
+		fresh = other.by.upTo(b.Seq-1, r.salt.refOf(b.ParentLineage()))
 	}
 	r.branches = append(r.branches, fresh)
 	return fresh

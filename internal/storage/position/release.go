@@ -28,7 +28,7 @@ func (e Evidence) judge(m Mark) []verdict {
 		saved, _ := e.History.SavedSince(e.Taken.serial)
 		near = append(near, slices.DeleteFunc(saved, func(seq uint64) bool { return seq > e.Taken.seq })...)
 	}
-	traced := tree{branches: e.Traces.branches(e.History)}
+	traced := tree{branches: e.Traces.branches(e.History, t.salt)}
 	v := t.judge(e.History, 0, m.Seq+1, append(near, traced.numbers()...)...)
 	for _, b := range traced.branches {
 		v.walk(b, ident.Hash{})
@@ -43,7 +43,7 @@ func (e Evidence) judge(m Mark) []verdict {
 
 func (e Evidence) check(m Mark) (confirmed, contradicted bool) {
 	t := m.unpackEnds()
-	return newView(e.History, m.Seq, m.Seq+1).check(t.name())
+	return t.newView(e.History, m.Seq, m.Seq+1).check(t.name())
 }
 
 // Confirms reports whether a held header names a mark's last block.

@@ -31,7 +31,7 @@ func (r *Reader) isSevered(seq uint64) bool {
 func (t *tree) namedBelow(seq uint64) (named uint64) {
 	for _, b := range t.branches {
 		for _, a := range b.anchors {
-			if a.seq < seq && a.ref != 0 {
+			if a.seq < seq && a.ref.known() {
 				named = max(named, a.seq)
 			}
 		}

@@ -37,14 +37,19 @@ func (s *summary) add(v *view, i int) {
 	}
 	digest := s.digest
 	if i > 0 && placeOf(v.blocks[i-1].Block) == s.last && (b.Folded || b.Parent != 0 && b.Follows(v.blocks[i-1].Header)) {
-		digest ^= sumOf(v.blocks[i-1].Seq, uint64(v.blocks[i-1].Lineage))
+		digest ^= v.sumOf(v.blocks[i-1].Block)
 	} else {
 		digest = sumOf(^b.Seq, digest)
 	}
 	if b.corrects {
 		digest = sumOf(0, ^digest) // a summary from before the correction must not cover it
 	}
-	*s = summary{first: cmp.Or(s.first, b.Seq), last: placeOf(b.Block), digest: digest ^ sumOf(b.Seq, uint64(b.Lineage))}
+	*s = summary{first: cmp.Or(s.first, b.Seq), last: placeOf(b.Block), digest: digest ^ v.sumOf(b.Block)}
+}
+
+func (v *view) sumOf(b Block) uint64 {
+	r := v.salt.refOf(b.Lineage)
+	return sumOf(b.Seq, uint64(r.low)<<32|uint64(r.high))
 }
 
 func sumOf(a, b uint64) uint64 {

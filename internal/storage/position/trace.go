@@ -61,7 +61,7 @@ func (e Evidence) Trace(m Mark) Traces {
 	ts.all = slices.DeleteFunc(slices.Clone(ts.all), func(tr trace) bool { return tr.lowest == nil || tr.lowest.Seq < floor })
 	for _, b := range t.branches {
 		named := append(slices.Clone(b.anchors), anchor{b.last, b.ref})
-		i := slices.IndexFunc(named, func(a anchor) bool { return a.seq > floor && a.ref != 0 })
+		i := slices.IndexFunc(named, func(a anchor) bool { return a.seq > floor && a.ref.known() })
 		tr := trace{of: b, floor: floor, held: held}
 		if i >= 0 {
 			tr.from.anchor = named[i]
@@ -79,7 +79,7 @@ func (e Evidence) Trace(m Mark) Traces {
 
 // Follow takes a genuine header, and reports whether a trace has come further.
 func (ts *Traces) Follow(h *block.Header, history History) (moved bool) {
-	b := &verdict{Block: Block{Header: h, Lineage: h.Lineage()}}
+	b := &verdict{Block: blockOf(h)}
 	for i := 0; i < len(ts.all); i++ {
 		tr := &ts.all[i]
 		if tr.next() != h.Seq || tr.lowest == nil && !tr.from.matches(b) || tr.lowest != nil && !tr.lowest.Follows(h) {
@@ -110,11 +110,15 @@ func heldParent(history History, h *block.Header) *Block {
 }
 
 // branches returns the part of each branch that ends in its lowest header.
-func (ts Traces) branches(history History) (parts []*branch) {
+func (ts Traces) branches(history History, salt Salt) (parts []*branch) {
 	for _, tr := range ts.all {
 		if h := tr.lowest; h != nil {
-			part := tr.of.upTo(h.Seq-1, cmp.Or(heldParent(history, h), &Block{Lineage: h.Parent}).Lineage)
-			part.extend(Block{Header: h, Lineage: h.Lineage()}, h.Seq)
+			parent := h.ParentLineage()
+			if held := heldParent(history, h); held != nil {
+				parent = held.link()
+			}
+			part := tr.of.upTo(h.Seq-1, salt.refOf(parent))
+			part.extend(h.Seq, salt.refTo(blockOf(h)), h.Seq)
 			parts = append(parts, part)
 		}
 	}

@@ -18,7 +18,7 @@ func (t *tree) followTrail(history History) {
 	for i := range t.trail {
 		shown = append(shown, oldest+uint64(i))
 	}
-	v := newView(history, oldest, t.Seq, shown...)
+	v := t.newView(history, oldest, t.Seq, shown...)
 	for at := t.name(); at.seq > oldest; {
 		h := v.find(at.seq, at.matches)
 		if h == nil {
@@ -29,7 +29,7 @@ func (t *tree) followTrail(history History) {
 			t.dropTrail()
 			return
 		}
-		at = name{anchor{at.seq - 1, refOf(h.Parent)}, h.Prev}
+		at = name{anchor{at.seq - 1, t.salt.refOf(h.ParentLineage())}, h.Prev}
 		main.first = max(main.low, min(main.first, at.seq))
 	}
 }
@@ -54,7 +54,7 @@ func (t *tree) keepStartOfTrail(v *view) {
 		end = next
 	}
 	if end != nil {
-		t.branches = append(t.branches, &branch{low: 1, first: v.first, last: end.Seq, below: noVersion, ref: refOf(end.Lineage)})
+		t.branches = append(t.branches, &branch{low: 1, first: v.first, last: end.Seq, below: noVersion, ref: t.salt.refTo(end.Block)})
 		t.trim()
 	}
 }

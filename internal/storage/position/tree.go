@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
@@ -21,21 +20,6 @@ const (
 	// maxHad is how many of their blocks it names as taken. One record is a range, and has no block.
 	maxHad = MaxSettled - 1
 )
-
-// ref is a header's lineage with its halves swapped. Zero is unknown. So is an upper half of zero: a key can search for
-// two lineages that agree in one half, but a mark has room for both only in the ends of a fork.
-type ref uint64
-
-func refOf(lineage block.Ref) ref { return ref(bits.RotateLeft64(uint64(lineage), 32)) }
-
-// half returns the part that every mark keeps.
-func (r ref) half() ref { return ref(uint32(r)) }
-
-// fits reports whether r may stand for a lineage.
-func (r ref) fits(lineage block.Ref) bool { return r == refOf(lineage) || r == refOf(lineage).half() }
-
-// names reports whether r stands for a block. Older stores have a header's own ref in place of its lineage.
-func (r ref) names(b Block) bool { return r != 0 && (r.fits(b.Lineage) || r.fits(b.Ref())) }
 
 // anchor is an earlier block of a branch. A node that lacks the branch's end takes up the walk there.
 type anchor struct {
@@ -103,7 +87,7 @@ func (b *branch) anchorAt(seq uint64) ref {
 			return a.ref
 		}
 	}
-	return 0
+	return ref{}
 }
 
 // refAt returns the branch's end or anchor at a number.
@@ -115,21 +99,16 @@ func (b *branch) refAt(seq uint64) ref {
 }
 
 // upTo returns the part of a branch that ends in one of its blocks.
-func (b *branch) upTo(seq uint64, lineage block.Ref) *branch {
+func (b *branch) upTo(seq uint64, end ref) *branch {
 	anchors := slices.DeleteFunc(slices.Clone(b.anchors), func(a anchor) bool { return a.seq >= seq })
-	return &branch{low: b.low, first: min(b.first, seq+1), last: seq, below: b.below, ref: refOf(lineage), anchors: anchors}
+	return &branch{low: b.low, first: min(b.first, seq+1), last: seq, below: b.below, ref: end, anchors: anchors}
 }
 
-// extend moves the end of a branch to its child, in a mark at head.
-func (b *branch) extend(child Block, head uint64) {
+// extend moves the end of a branch to its child, or over a fold, in a mark at head.
+func (b *branch) extend(seq uint64, child ref, head uint64) {
 	b.anchors = append(b.anchors, anchor{b.last, b.ref})
-	b.anchors = slices.DeleteFunc(b.anchors, func(a anchor) bool { return a.ref == 0 || !anchored(a.seq, head) })
-	b.last, b.ref = child.Seq, refOf(child.Lineage)
-}
-
-// extendToParent moves the end of a branch over a fold, to the parent of the block above that.
-func (b *branch) extendToParent(above Block, head uint64) {
-	b.extend(Block{Header: &block.Header{Seq: above.Seq - 1}, Lineage: above.Parent}, head)
+	b.anchors = slices.DeleteFunc(b.anchors, func(a anchor) bool { return !a.ref.known() || !anchored(a.seq, head) })
+	b.last, b.ref = seq, child
 }
 
 // absorb makes a branch go on down through the one that ends in the parent of its first block.
@@ -146,6 +125,7 @@ func (b *branch) absorb(below *branch) {
 type tree struct {
 	Position
 	network  Network
+	salt     Salt
 	branches []*branch // the first ends at the Position, and none ends above it
 	siblings uint64    // taken since the Position last moved
 	// vague is the number up to which the reader may have taken blocks that no branch names.
@@ -168,14 +148,14 @@ type tree struct {
 func (t *tree) main() *branch { return t.branches[0] }
 
 // open reports whether the Position names no block, as after a gap, so that any block follows it.
-func (t *tree) open() bool { return t.Hash == ident.Hash{} && t.main().ref == 0 }
+func (t *tree) open() bool { return t.Hash == ident.Hash{} && !t.main().ref.known() }
 
 // skip moves the Position over blocks that the reader does without.
 func (t *tree) skip(last uint64) {
 	if last <= t.Seq {
 		return
 	}
-	if t.dropTrail(); t.main().ref != 0 {
+	if t.dropTrail(); t.main().ref.known() {
 		t.branches = slices.Insert(t.branches, 0, &branch{low: t.Seq + 1, first: t.Seq + 1})
 	} else if t.main().first > t.main().low && t.main().low <= t.vague {
 		t.main().first = t.Seq + 1 // the hash that named this number's version goes

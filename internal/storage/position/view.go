@@ -39,14 +39,15 @@ func (b *verdict) owed() bool { return !b.taken && !b.hidden }
 // view is an outline of a node's blocks from some number on, judged against a tree.
 type view struct {
 	first  uint64
+	salt   Salt      // the tree's
 	blocks []verdict // by number, then by hash, then the accepted first
 	parted bool      // some branch differs from these blocks
 	waited bool      // the summary covers doubtful blocks
 }
 
-func newView(history History, first, last uint64, near ...uint64) *view {
+func (t *tree) newView(history History, first, last uint64, near ...uint64) *view {
 	held := history.Outline(first, last, near)
-	v := &view{first: first, blocks: make([]verdict, len(held))}
+	v := &view{first: first, salt: t.salt, blocks: make([]verdict, len(held))}
 	for i, b := range held {
 		v.blocks[i].Block = b
 	}
@@ -69,7 +70,7 @@ func (t *tree) judge(history History, first, last uint64, near ...uint64) *view 
 	if last-first > 2*Margin {
 		near = append(t.numbers(), near...)
 	}
-	v := newView(history, first, last, near...)
+	v := t.newView(history, first, last, near...)
 	t.findCorrections(v)
 	for _, b := range t.branches {
 		v.excuse(b, t.began)
@@ -242,18 +243,18 @@ func (n name) matches(b *verdict) bool {
 	if !n.hasHash() {
 		return n.ref.names(b.Block)
 	}
-	return n.hash == b.Hash && (n.ref == 0 || n.ref.names(b.Block))
+	return n.hash == b.Hash && (!n.ref.known() || n.ref.names(b.Block))
 }
 
 // precedes reports whether a block of the next number may be a child of the named one.
 func (n name) precedes(next *verdict) bool {
 	sameBody := !n.hasHash() || next.Prev == n.hash
-	return sameBody && (n.ref == 0 || next.Parent == 0 || n.ref.fits(next.Parent))
+	return sameBody && (!n.ref.known() || next.Parent == 0 || n.ref.fits(next.ParentLineage()))
 }
 
 // check says whether a held header bears a name out, and if not, whether one has another block in its place.
 func (v *view) check(n name) (confirmed, contradicted bool) {
-	if n.ref == 0 && !n.hasHash() {
+	if !n.ref.known() && !n.hasHash() {
 		return false, false
 	}
 	if len(v.versions(n.seq)) > 0 {
@@ -273,11 +274,11 @@ func (v *view) walk(b *branch, hash ident.Hash) {
 			continue
 		}
 		if below := v.beforeFold(at.seq); below != nil {
-			at = name{anchor{below.Seq, refOf(below.Lineage)}, below.Hash}
+			at = name{anchor{below.Seq, v.salt.refTo(below.Block)}, below.Hash}
 			continue
 		}
-		at = name{anchor{at.seq - 1, refOf(h.Parent)}, h.Prev}
-		if at.ref == 0 {
+		at = name{anchor{at.seq - 1, v.salt.refOf(h.ParentLineage())}, h.Prev}
+		if !at.ref.known() {
 			at.ref = b.anchorAt(at.seq)
 		}
 	}
@@ -328,7 +329,7 @@ func take(versions []verdict, hash ident.Hash) {
 func (v *view) infer(at name) *block.Header {
 	for _, parent := range v.versions(at.seq - 1) {
 		for _, child := range parent.Children(at.hash) {
-			if at.ref.fits(child.Lineage()) {
+			if at.ref.fits(child.LongLineage()) {
 				return child
 			}
 		}
@@ -368,7 +369,7 @@ func (v *view) bridge(b *branch, lacking name) anchor {
 	between := v.between(next.seq+1, last)
 	for i := range between {
 		held := &between[i]
-		followsAnchor := held.Seq == partedTo && held.Parent != 0 && b.anchorAt(held.Seq-1).fits(held.Parent)
+		followsAnchor := held.Seq == partedTo && held.Parent != 0 && b.anchorAt(held.Seq-1).fits(held.ParentLineage())
 		parted := unchecked < held.Seq && held.Seq <= partedTo && !followsAnchor ||
 			partedTo > 0 && v.find(held.Seq-1, func(parent *verdict) bool { return parent.parted && held.Follows(parent.Header) }) != nil
 		if held.Folded {

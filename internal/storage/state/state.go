@@ -2,7 +2,7 @@
 // docs/store.md describes the formats.
 //
 // Invariants:
-//   - The format file has this release's version before anything is written that an older release would misread.
+//   - The format file has a version that an older release refuses before anything is written that an older release would misread.
 //   - Every value is stored twice, so damage to one copy loses nothing.
 //   - A journal can be written on a full disk.
 package state
@@ -16,8 +16,12 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
-// Format is the version of the store's layout on disk.
-const Format = 2
+// The versions of the store's layout on disk. Format 3 is format 2 with blocks that releases of that format cannot read,
+// so a store stays below it until it gets one, and a node can go back a release until then.
+const (
+	Format2 = 2
+	Format3 = 3
+)
 
 // ErrFormat refuses a store of a later release.
 var ErrFormat = errors.New("unknown store format")
@@ -34,7 +38,8 @@ type Files struct {
 	DroppedBytes int64
 
 	fs             vfs.FS
-	upgraded       atomic.Bool // the format file has this release's version
+	version        atomic.Int64 // that the format file has or is to get
+	upgraded       atomic.Bool  // it has
 	reserveNeeded  func() int64
 	reserved       atomic.Int64 // the size of the reserve
 	reserveGivenUp int64        // the most that the reserve has had when it was removed
@@ -49,6 +54,7 @@ type format struct {
 // Open reads the format file among some files, or starts one with a secret. used says that the store is not new.
 func Open(disk vfs.FS, files map[string]int64, used bool, secret uint64, reserveNeeded func() int64) (*Files, error) {
 	s := &Files{fs: disk, Secret: secret, reserveNeeded: reserveNeeded}
+	s.version.Store(Format2)
 	s.Check(files)
 	if _, exists := files[formatFile]; !exists {
 		if used {
@@ -60,12 +66,13 @@ func Open(disk vfs.FS, files map[string]int64, used bool, secret uint64, reserve
 	if err := s.readMeta(files, formatFile, &found); err != nil {
 		return nil, fmt.Errorf("%w; if no newer release has used this store, remove that file", err)
 	}
-	if found.Version < 1 || found.Version > Format {
-		return nil, fmt.Errorf("%w: it has version %d and this release reads versions 1 to %d", ErrFormat, found.Version, Format)
+	if found.Version < 1 || found.Version > Format3 {
+		return nil, fmt.Errorf("%w: it has version %d and this release reads versions 1 to %d", ErrFormat, found.Version, Format3)
 	}
-	s.upgraded.Store(found.Version == Format)
-	if found.Version == Format {
+	if found.Version >= Format2 {
 		s.Secret = found.Secret
+		s.version.Store(int64(found.Version))
+		s.upgraded.Store(true)
 	}
 	return s, nil
 }
@@ -91,11 +98,26 @@ func (s *Files) Upgrade() error {
 	return s.upgrade()
 }
 
+// UpgradeTo is Upgrade to a format, unless the store has a later one.
+func (s *Files) UpgradeTo(version int) error {
+	if int64(version) <= s.version.Load() {
+		return s.Upgrade()
+	}
+	s.Lock()
+	defer s.Unlock()
+	if err := s.writeMeta(formatFile, format{version, s.Secret}); err != nil {
+		return err
+	}
+	s.version.Store(int64(version))
+	s.upgraded.Store(true)
+	return nil
+}
+
 func (s *Files) upgrade() error {
 	if s.upgraded.Load() {
 		return nil
 	}
-	if err := s.writeMeta(formatFile, format{Format, s.Secret}); err != nil {
+	if err := s.writeMeta(formatFile, format{int(s.version.Load()), s.Secret}); err != nil {
 		return err
 	}
 	s.upgraded.Store(true)

@@ -93,7 +93,7 @@ func TestAStoreOfFormat1Opens(t *testing.T) {
 
 func TestAStoreOfANewerFormatIsRefusedUntouched(t *testing.T) {
 	path := t.TempDir()
-	st.Must(t, os.WriteFile(filepath.Join(path, "format"), slices.Repeat(vfs.AppendSum([]byte("{\"larkcast_store\":3}\n"), 0), 2), 0o600))
+	st.Must(t, os.WriteFile(filepath.Join(path, "format"), slices.Repeat(vfs.AppendSum([]byte("{\"larkcast_store\":4}\n"), 0), 2), 0o600))
 	st.Must(t, os.WriteFile(filepath.Join(path, firstSegment), []byte("unknown"), 0o600))
 	disk, err := vfs.Dir(path)
 	st.Must(t, err)

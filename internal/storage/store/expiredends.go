@@ -44,7 +44,7 @@ type ExpiredEnd struct {
 
 // Contests reports whether a header shows that the number of another has several versions. They may be one header.
 func Contests(rival, h *block.Header) bool {
-	beside := rival.Seq == h.Seq && (rival.Replaces || rival.Hash != h.Hash || rival.Parent != h.Parent && rival.Parent != 0 && h.Parent != 0)
+	beside := rival.Seq == h.Seq && (rival.Replaces || rival.Hash != h.Hash || !rival.ParentLineage().Agrees(h.ParentLineage()) && rival.Parent != 0 && h.Parent != 0)
 	above := rival.Seq == h.Seq+1 && !rival.Follows(h) && rival.Prev != ident.Hash{}
 	return rival.Producer == h.Producer && (beside || above)
 }
@@ -274,7 +274,7 @@ func (h *history) beside(end *block.Header, seq uint64) position.Link {
 	if seq <= end.Seq || seq > h.clearThrough(end) {
 		return position.Link{}
 	}
-	return position.Link{Seq: seq, Lineage: h.versions(seq)[0].lineage}
+	return position.LinkTo(h.versions(seq)[0].Header)
 }
 
 // apart returns the lowest such blocks that end a branch.
@@ -286,7 +286,7 @@ func (h *history) apart(end *block.Header) (links []position.Link) {
 			if len(links) == MaxExpiredEnds {
 				return links
 			} else if h.deadEnd(e) {
-				links = append(links, position.Link{Seq: seq, Lineage: e.lineage})
+				links = append(links, position.LinkTo(e.Header))
 			}
 		}
 	}

@@ -68,7 +68,7 @@ func (h *history) mergeLoose(end *block.Header) {
 // setLatest replaces the latest header.
 func (h *history) setLatest(header *block.Header, in *blocklog.Segment) {
 	old := h.latest
-	h.latest, h.latestIn = header, in
+	h.latest, h.latestIn, h.largest = header, in, max(h.largest, header.Size)
 	if old != nil && old.Seq <= h.beforeBase.Seq && h.find(old) == nil {
 		h.noteLoose(old)
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
@@ -24,6 +25,7 @@ type retention struct {
 	space         *space
 	consumers     *consumer.Registry
 	network       position.Network
+	salt          atomic.Uint32 // see SaltPositions
 	window, grace time.Duration
 
 	atPeers  map[ident.Key]PeersRange

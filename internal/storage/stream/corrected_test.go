@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -61,20 +62,46 @@ func TestOfTwoReplacementsTheLaterLabelIsTheCorrection(t *testing.T) {
 }
 
 func TestAnOriginalLabelIsNoCorrectionOfItsRejectedReplacement(t *testing.T) {
-	wantLastLabelAfterItsRejection(t, false)
+	wantLastLabelAfterItsRejection(t, func(*block.Header) {}, relabelled)
+}
+
+// revised makes a replacement of version 3, or for the revision zero one of version 2.
+func revised(revision uint32) func(*block.Header) {
+	return func(h *block.Header) {
+		if relabelled(h); revision > 0 {
+			h.Version, h.Revision = block.V3, revision
+		}
+	}
 }
 
 func TestAnEarlierReplacementIsNoCorrectionOfARejectedOne(t *testing.T) {
-	wantLastLabelAfterItsRejection(t, true)
+	wantLastLabelAfterItsRejection(t, revised(1), revised(2))
+	wantLastLabelAfterItsRejection(t, revised(0), revised(2))
 }
 
-func wantLastLabelAfterItsRejection(t *testing.T, earlierReplaces bool) {
-	earlier := signed(2, withHeader(2, func(h *block.Header) { h.Label, h.Replaces = "earlier", earlierReplaces }))
-	last := signed(2, withHeader(2, func(h *block.Header) {
-		if relabelled(h); earlierReplaces {
-			h.Version, h.Revision = block.V3, 2
-		}
-	}))
+// The node and the position are those of "saved first", where the other label is the right one.
+func TestWithoutHeaderVersion3AnEarlierReplacementIsNoCorrection(t *testing.T) {
+	knownbug.Expect(t, "the reader gets the label")
+	wantLastLabelAfterItsRejection(t, revised(0), revised(0))
+}
+
+func TestALaterRevisionCorrectsARejectedOneWhicheverWasSavedFirst(t *testing.T) {
+	bad := signed(2, withHeader(2, func(h *block.Header) { revised(1)(h); h.Label = "bad" }))
+	good := signed(2, withHeader(2, revised(2)))
+	s := storeWith(t, good[0], good[1], bad[1])
+	if got := s.Replacement(st.Alice, 2); got != good[1].Header || s.Latest(st.Alice) != got {
+		t.Errorf("the last replacement is %+v, and the latest header %+v", got, s.Latest(st.Alice))
+	}
+	bad[1].Rejected = true
+	events := expect(t, stream.Follow(s, readerOf(t, bad).place()), "conflict(a2)? +a2?")
+	if got := events[1].Header.Label; got != good[1].Header.Label {
+		t.Errorf("the reader gets the label %q", got)
+	}
+}
+
+func wantLastLabelAfterItsRejection(t *testing.T, makeEarlier, makeLast func(*block.Header)) {
+	earlier := signed(2, withHeader(2, func(h *block.Header) { makeEarlier(h); h.Label = "earlier" }))
+	last := signed(2, withHeader(2, makeLast))
 	s := storeWith(t, earlier[0], earlier[1], last[1])
 	last[1].Rejected = true
 	events := expect(t, stream.Follow(s, readerOf(t, last).place()), "conflict(a2)? +a2?")

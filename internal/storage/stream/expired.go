@@ -61,7 +61,7 @@ func (f *Follower) noteExpired(l *lane, first bool) {
 // witnessed reports whether an open stream has had the block of a new record. The lane's number is no evidence: it may
 // have been beyond Top before the block came, and a peer's Top can be lower than this node's.
 func (l *lane) witnessed(e store.ExpiredEnd) bool {
-	_, surely := l.Missed(e.Position(), e.Header.Lineage())
+	_, surely := l.Missed(e.Header)
 	return !e.Learned && e.Header.Seq <= l.Seq && (e.Last != 0 || !surely || l.Handed(e.Position())) && !l.lacksRival(e)
 }
 
@@ -89,7 +89,7 @@ func (f *Follower) judgeExpired(l *lane) {
 		if e.Header.Seq > l.Seq {
 			return false
 		}
-		perhaps, _ := l.Missed(e.Position(), e.Header.Lineage())
+		perhaps, _ := l.Missed(e.Header)
 		switch {
 		case max(e.Header.Seq, e.Last) <= l.Began():
 		case e.Last != 0 || perhaps && !l.Handed(e.Position()) || l.lacksRival(e):
@@ -124,7 +124,7 @@ func (f *Follower) miss(l *lane, e store.ExpiredEnd) {
 
 // seek has an end's block fetched if the reader surely lacks it: any other would be repeated each time that it expires.
 func (l *lane) seek(e store.ExpiredEnd) {
-	_, surely := l.Missed(e.Position(), e.Header.Lineage())
+	_, surely := l.Missed(e.Header)
 	if surely && e.Last == 0 && !l.Had(e.Position()) && !slices.Contains(l.expired.sought, e.Position()) {
 		l.expired.sought = append(l.expired.sought, e.Position())
 	}

@@ -31,6 +31,8 @@ type shape struct {
 	faults           bool // nodes lose blocks and power, and go back to old disks
 	prunes           bool // one node prunes all that the reader's consumer releases
 	exact            bool // nothing may come twice, marked or not
+	// v3 is the share of the headers that are of version 3. Unless it is zero, the nodes salt positions, from the start if it is one.
+	v3 float64
 }
 
 var shapes = map[string]shape{
@@ -76,16 +78,31 @@ type model struct {
 type modelNode struct {
 	*store.Store
 	disk, backup *memfs.FS
+	secret       uint64
+	salts        bool
+}
+
+func (n *modelNode) open(t st.T) {
+	options := st.Options()
+	options.Secret += n.secret
+	var err error
+	n.Store, err = store.Open(n.disk, options)
+	st.Must(t, err)
+	n.SaltPositions(n.salts)
 }
 
 func TestRandomTrees(t *testing.T) {
 	for name, shape := range shapes {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			for seed := *firstTree; seed < *firstTree+*trees; seed++ {
-				t.Run(fmt.Sprint(seed), func(t *testing.T) { newModel(t, shape, seed).run() })
-			}
-		})
+		for headers, v3 := range map[string]float64{"": 0, ", version 3": 1, ", both versions": 0.5} {
+			shape := shape
+			shape.v3 = v3
+			t.Run(name+headers, func(t *testing.T) {
+				t.Parallel()
+				for seed := *firstTree; seed < *firstTree+*trees; seed++ {
+					t.Run(fmt.Sprint(seed), func(t *testing.T) { newModel(t, shape, seed).run() })
+				}
+			})
+		}
 	}
 }
 
@@ -104,7 +121,8 @@ func newModel(t *testing.T, shape shape, seed uint64) *model {
 	}
 	for i := range m.nodes {
 		disk := memfs.New()
-		m.nodes[i] = &modelNode{Store: st.Open(t, disk), disk: disk}
+		m.nodes[i] = &modelNode{disk: disk, secret: uint64(i), salts: m.v3 == 1}
+		m.nodes[i].open(t)
 		st.Must(t, m.nodes[i].Consumers.Create("app", nil))
 		m.nodes[i].backup = disk.Clone()
 		if m.everywhere {
@@ -120,12 +138,22 @@ func (m *model) childOf(parent int) store.Item {
 		body = fmt.Append(nil, m.IntN(2))
 	}
 	item := st.Block(st.Alice, 1, ident.Hash{}, body)
+	if m.v3 > 0 && m.Float64() < m.v3 {
+		item.Header.Version = block.V3
+	}
 	if parent >= 0 {
-		h := m.tree[parent].Header
-		item.Header.Seq, item.Header.Prev, item.Header.Parent = h.Seq+1, h.Hash, h.Lineage()
+		linkTo(item.Header, m.tree[parent].Header)
 	}
 	item.Named, item.Rejected = true, !m.oldReader && m.IntN(10) == 0
 	return item
+}
+
+// linkTo makes a header the child of another, as its version has it.
+func linkTo(h, parent *block.Header) {
+	h.Seq, h.Prev, h.Parent = parent.Seq+1, parent.Hash, parent.Lineage()
+	if h.Version == block.V3 {
+		h.ParentTail = parent.LongLineage().Tail
+	}
 }
 
 // save gives a node a block. As in a network, no sibling of an expired number spreads.
@@ -162,7 +190,8 @@ func (m *model) resume(n *modelNode) {
 }
 
 func (m *model) restart(n *modelNode, disk *memfs.FS) {
-	if n.disk, n.Store = disk, st.Open(m, disk); n == m.on {
+	n.disk = disk
+	if n.open(m); n == m.on {
 		m.resume(n)
 	}
 }
@@ -231,6 +260,10 @@ func (m *model) prune(n *modelNode) {
 
 func (m *model) step() {
 	n := m.nodes[m.IntN(len(m.nodes))]
+	if m.v3 > 0 && m.v3 < 1 && m.IntN(len(m.tree)) == 0 {
+		n.salts = !n.salts
+		n.SaltPositions(n.salts)
+	}
 	switch draw := m.IntN(100); {
 	case draw < 40:
 		m.save(n, m.IntN(len(m.tree)))

@@ -114,7 +114,7 @@ func (fs *ExpiredForks) answerPoll(from *peer.Peer, m *wire.SavedEnds) {
 	ends, _ := fs.node.Store.ExpiredEnds(l.Key)
 	for _, e := range ends {
 		if e.WasSaved() && !e.Passed {
-			answer.Ends = append(answer.Ends, wire.SavedEnd{Print: saltedPrint(e, m.Salt), Beside: e.Beside.Seq, Lineage: e.Beside.Lineage})
+			answer.Ends = append(answer.Ends, wire.SavedEnd{Print: saltedPrint(e, m.Salt), Beside: e.Beside.Seq, Lineage: e.Beside.Lineage, Tail: e.Beside.Tail})
 		}
 	}
 	if len(answer.Ends) > 0 {
@@ -132,7 +132,7 @@ func (fs *ExpiredForks) count(p *endPoll, named []wire.SavedEnd) {
 		}
 		p.saved[print]++
 		if p.beside[named[i]]++; p.beside[named[i]] == p.needed {
-			fs.node.Store.AttestExpiredEnd(e.Position(), position.Link{Seq: named[i].Beside, Lineage: named[i].Lineage})
+			fs.node.Store.AttestExpiredEnd(e.Position(), position.Link{Seq: named[i].Beside, Lineage: named[i].Lineage, Tail: named[i].Tail})
 		} else if p.saved[print] == p.needed {
 			fs.node.Store.AttestExpiredEnd(e.Position(), position.Link{})
 		}

@@ -95,7 +95,7 @@ type Held []position.Block
 // History returns the history of a node that holds some blocks.
 func History(items ...store.Item) (held Held) {
 	for i, item := range items {
-		held = append(held, position.Block{Header: item.Header, Lineage: item.Header.Lineage(), Serial: uint64(i + 1)})
+		held = append(held, position.Block{Header: item.Header, Lineage: item.Header.LongLineage(), Serial: uint64(i + 1)})
 	}
 	return held
 }
@@ -110,6 +110,9 @@ func (h Held) Outline(first, last uint64, _ []uint64) []position.Block { return 
 
 // Outdated reports whether a block had expired when it was saved.
 func (Held) Outdated(b position.Block, _ uint64) bool { return b.Expired }
+
+// Salt returns none.
+func (Held) Salt() position.Salt { return 0 }
 
 // ShowsFork reports whether a number up to one has several bodies.
 func (h Held) ShowsFork(seq uint64) bool {

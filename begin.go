@@ -39,7 +39,7 @@ var (
 // d.Body, which may be empty, is the block's first bytes. With NoCopy the node also takes its spare capacity for the rest.
 // The draft is abandoned if ctx ends before the seal. A key can have 16 drafts open, and more get [ErrBusy].
 func (n *Node) Begin(ctx context.Context, d Draft) (*DraftWriter, error) {
-	if err := cmp.Or(d.checkOptions(), checkSize("block", max(1, len(d.Body)), MaxBlockSize), n.interrupted(ctx)); err != nil {
+	if err := cmp.Or(d.checkOptions(), n.CheckBlockSize(d.Producer, len(d.Body)), n.interrupted(ctx)); err != nil {
 		return nil, err
 	}
 	if !d.NoCopy {
@@ -59,13 +59,13 @@ func (n *Node) Begin(ctx context.Context, d Draft) (*DraftWriter, error) {
 }
 
 // Write appends to the block. It never waits for the network, and does not keep p.
-// Going beyond [MaxBlockSize] abandons the draft with [ErrTooLarge], so a block is never published with a part missing.
+// Going beyond what [Node.CheckBlockSize] allows abandons the draft with [ErrTooLarge], so a block is never published with a part missing.
 func (w *DraftWriter) Write(p []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	body := w.draft.Body
 	size := len(body) + len(p)
-	if err := cmp.Or(w.ended, w.node.interrupted(w.ctx), checkSize("block", max(1, size), MaxBlockSize)); err != nil {
+	if err := cmp.Or(w.ended, w.node.interrupted(w.ctx), w.node.CheckBlockSize(w.draft.Producer, size)); err != nil {
 		return 0, w.end(err)
 	}
 	if size > cap(body) { // append grows by a quarter, and would copy a large block five times over

@@ -45,7 +45,7 @@ var (
 var (
 	// ErrInvalid is the cause of every error about a malformed setting or argument.
 	ErrInvalid = errors.New("invalid input")
-	// ErrTooLarge means that a block or a vote is over [MaxBlockSize] or [MaxVoteSize].
+	// ErrTooLarge means that a block is over the network file's max_block_bytes, or a vote over [MaxVoteSize].
 	ErrTooLarge = errors.New("too large")
 	// ErrNotListed means that the network file does not let this node's key publish, or vote, or that a block
 	// lies beyond the end of a removed producer's history.

@@ -19,7 +19,7 @@ import (
 
 type publishCommand struct {
 	Folder
-	File string        `arg:"" help:"The block, of 1 byte to 16 MiB. - is standard input."`
+	File string        `arg:"" help:"The block, of 1 byte up to max_block_bytes of the network file, which is 16 MiB by default. - is standard input."`
 	Seq  *uint64       `placeholder:"N" help:"The sequence number. With it, running the command again is safe. Without it, each run makes a new block."`
 	Wait time.Duration `default:"30s" help:"How long to wait for the confirmation."`
 
@@ -107,7 +107,7 @@ func readBlock(source blockSource) ([]byte, error) {
 	if n, err := body.ReadFrom(io.LimitReader(source, larkcast.MaxBlockSize+1)); err != nil {
 		return nil, err
 	} else if n > larkcast.MaxBlockSize {
-		return nil, fmt.Errorf("%s is too large: a block holds at most %d bytes", source.Name(), larkcast.MaxBlockSize)
+		return nil, fmt.Errorf("%s is too large: a block holds at most the network file's max_block_bytes, and never over %d bytes", source.Name(), larkcast.MaxBlockSize)
 	}
 	return body.Bytes(), nil
 }

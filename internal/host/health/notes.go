@@ -2,11 +2,14 @@ package health
 
 import (
 	"fmt"
+	"net/netip"
+	"slices"
 	"strings"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
 	"github.com/larkcast/larkcast/internal/host/udp"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -176,6 +179,25 @@ func cpuShortage(lag float64, dropped func(cause string) uint64, overrun bool) s
 }
 
 func secondsAt(bytes uint64, mbit float64) float64 { return float64(bytes) / wire.Mbit / mbit }
+
+// upgradeNotes names a few of the peers that cannot read what the network file lets producers sign.
+func (n *Node) upgradeNotes() []Note {
+	if n.Network.HeaderVersion != block.V3 && n.Network.MaxBlockBytes <= network.DefaultMaxBlockBytes {
+		return nil
+	}
+	var older []netip.AddrPort
+	for _, s := range n.Core.Overlay.Sessions() {
+		if !s.Peer.Abilities.Has(wire.WideBlocks) {
+			older = append(older, s.Peer.Addr)
+		}
+	}
+	if len(older) == 0 {
+		return nil
+	}
+	slices.SortFunc(older, netip.AddrPort.Compare)
+	return []Note{{"outdated_peer", fmt.Sprintf("%d peers, such as %v, cannot read the blocks that the network file's header_version or "+
+		"max_block_bytes allows, and will stop at the first. Upgrade them, and they catch up.", len(older), older[:min(len(older), 3)])}}
+}
 
 // peerNotes names what keeps the node from joining, or from being dialed.
 func peerNotes(s *overlay.Status, name string) (notes []Note) {

@@ -11,6 +11,9 @@ const SaltedPrints Features = 1 << 0
 // List.Bodies, and asks for the bodies that it needs.
 const PassedBlocks Features = 1 << 1
 
+// WideBlocks says that the node takes headers of version 3, and blocks of up to 32 MiB.
+const WideBlocks Features = 1 << 2
+
 // Abilities is what a node understands. Each side of a handshake sends its own. It grows as a message does.
 type Abilities struct {
 	// Types has bit t%8 of byte t/8 set if the node reads messages of type t.
@@ -34,7 +37,7 @@ func Oldest() Abilities {
 
 // Own returns this release's Abilities.
 func Own() Abilities {
-	a := Abilities{Features: SaltedPrints | PassedBlocks}
+	a := Abilities{Features: SaltedPrints | PassedBlocks | WideBlocks}
 	for t, known := range blank {
 		if known != nil {
 			a.Types[t/8] |= 1 << (t % 8)

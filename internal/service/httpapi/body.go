@@ -80,18 +80,16 @@ func readBody(r *http.Request, what string, limit int64) ([]byte, error) {
 func copyBody(to io.Writer, r *http.Request, what string, limit int64) error {
 	n, err := io.Copy(to, io.LimitReader(r.Body, limit+1))
 	if err == nil && n > limit {
-		err = larkcast.ErrTooLarge
+		return tooLarge(what, limit)
 	}
-	return bodyError(err, what, limit)
+	return bodyError(err, what)
 }
 
 // bodyError returns what a client is told if the reading of its body has ended with err.
-func bodyError(err error, what string, limit int64) error {
+func bodyError(err error, what string) error {
 	switch {
-	case errors.Is(err, errNoRoom) || errors.Is(err, larkcast.ErrClosed):
+	case errors.Is(err, errNoRoom) || errors.Is(err, larkcast.ErrClosed) || errors.Is(err, larkcast.ErrTooLarge):
 		return err
-	case errors.Is(err, larkcast.ErrTooLarge):
-		return tooLarge(what, limit)
 	case err != nil:
 		return invalid("the %s was cut short: %v", what, err)
 	}

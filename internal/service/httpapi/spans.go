@@ -77,7 +77,7 @@ func (a api) readBlock(r *http.Request, d *larkcast.Draft) error {
 	}
 	if !hasSpans && r.ContentLength > 0 {
 		if *d, err = a.node.ReadDraft(*d, r.Body, int(r.ContentLength)); err != nil {
-			return bodyError(err, "block", larkcast.MaxBlockSize)
+			return bodyError(err, "block")
 		}
 		return copyBody(io.Discard, r, "block", larkcast.MaxBlockSize) // to meet its end
 	}
@@ -107,11 +107,11 @@ func (a api) readBlock(r *http.Request, d *larkcast.Draft) error {
 }
 
 // checkPublishLength judges the size that a publish declares.
-func checkPublishLength(r *http.Request) error {
+func (a api) checkPublishLength(r *http.Request, producer larkcast.Key) error {
 	if r.Form.Has("spans") {
 		return checkLength(r, "block with its spans", maxForm)
 	}
-	return checkLength(r, "block", larkcast.MaxBlockSize)
+	return a.node.CheckBlockSize(producer, int(r.ContentLength))
 }
 
 // readForm reads the parts spans and block, in either order.

@@ -64,6 +64,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [pull](pull.md) | one request for repair and catch-up; interrupted pushes, loss and slow links |
 | [return-to-a-full-link](return-to-a-full-link.md) | a push without surplus and a pace that drains, for a node that catches up at full load |
 | [pace-by-arrivals](pace-by-arrivals.md) | a restarted DSL node's bytes, a rate from arrivals, and missed blocks before old votes |
+| [wide-catch-up](wide-catch-up.md) | serving stripes by an index, answers that all come at once, and the round trips of a repair |
 | [pull-queue](pull-queue.md) | one queue and one clock for repair and catch-up, and a holder that sends other stripes than were asked for |
 | [pull-budget](pull-budget.md) | one token bucket in place of the rations, and the only holder of a block |
 | [slow-and-lossy-links](slow-and-lossy-links.md) | estimates that stayed low, lost Pulls, and slow links full of the wrong blocks |

@@ -17,8 +17,10 @@ var openSchedules = map[string]check.Kind{
 	// Several wiped nodes catch up at once under 9% loss, from one holder that is out of budget. Each stripe
 	// then takes several hops, and each hop a Seek, an Offer and two Pulls.
 	"50379f": check.Slow,
-	// A downlink carries half of the chain, and a block that it could have carried in time waits behind older ones.
-	"77300016f": check.Slow,
+	// The same, and a downlink's gauge takes that loss for a policer for 9 s.
+	"210200f": check.Slow,
+	// A downlink needs 6.7 s for a block. It waits 1.3 s for the end of an older one, and its holders die three times.
+	"77300033f": check.Slow,
 	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
 	"2028": check.Slow,
 	// A downlink is slower than the chain, and the first stripes of a greedy producer's pushes fill it before Done can stop them.

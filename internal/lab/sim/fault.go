@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/mesh/bandwidth"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -30,6 +31,7 @@ type disk struct {
 	files         *memfs.FS
 	peers         []netip.AddrPort // remembered for the next start
 	acquaintances []netip.AddrPort
+	rates         bandwidth.Memory
 }
 
 func emptyDisk() disk { return disk{files: memfs.New()} }
@@ -250,10 +252,10 @@ func (h *host) takeInventory() (whole []record.Block) {
 	return whole
 }
 
-// remember writes the files of peers and acquaintances, as a real node does now and then.
+// remember writes the files of peers, acquaintances and rates, as a real node does now and then.
 func (d *disk) remember(p *process) {
 	if peers := p.core.Remember(); len(peers) > 0 {
 		d.peers = peers
 	}
-	d.acquaintances = p.core.Overlay.Acquaintances()
+	d.acquaintances, d.rates = p.core.Overlay.Acquaintances(), p.core.Link.Remember()
 }

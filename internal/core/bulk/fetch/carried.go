@@ -16,7 +16,8 @@ const (
 	spanBytes = 64 << 10
 	// The link has a queue if every answer of a span has waited over standing. More misses a shallow buffer.
 	standing = 12 * time.Millisecond
-	// That counts only once 1/nearShare of its estimate has arrived. Else it is the peers that are slow.
+	// That counts only once 1/nearShare of its estimate has arrived, and as much of the span was answers. Else it is
+	// the peers that are slow, or busy with a push.
 	nearShare = 3
 	// It may be overflowing if a span loses over lossyShare. More loses more to a policer.
 	lossyShare = 0.03
@@ -32,7 +33,7 @@ type carried struct {
 	rate   float64
 	latest float64 // of the last span
 	span   span
-	// queued and lossy are when a span last was, or zero.
+	// queued and lossy are when a span last was, or zero. A queue that may be the holders' counts as loss: the pace keeps to the estimate.
 	queued, lossy env.Time
 }
 
@@ -40,6 +41,7 @@ type carried struct {
 type span struct {
 	since             env.Time
 	received          int
+	unasked           int // bytes
 	waited, prompt    int // answers
 	messages, missing int // of answers
 }
@@ -56,16 +58,17 @@ func (s *span) lost(missing, of int) { s.messages, s.missing = s.messages+of, s.
 
 // count takes the node's count of bytes. A rate must last for two spans: one may hold what had waited in the socket.
 func (c *carried) count(now env.Time, received int, estimate float64) {
-	s, took := c.span, now-c.span.since
-	if took < carriedSpan || received-s.received < spanBytes && took < pausedAfter {
+	s, took, bytes := c.span, now-c.span.since, received-c.span.received
+	if took < carriedSpan || bytes < spanBytes && took < pausedAfter {
 		return
 	}
-	rate, faded := float64(received-s.received)/took.Seconds(), c.rate*math.Exp(-float64(took)/float64(carriedMemory))
+	rate, faded := float64(bytes)/took.Seconds(), c.rate*math.Exp(-float64(took)/float64(carriedMemory))
 	c.rate, c.latest, c.span = max(min(rate, c.latest), faded), rate, span{since: now, received: received}
-	if s.waited > 0 && s.prompt == 0 && nearShare*c.rate > estimate {
+	waited := s.waited > 0 && s.prompt == 0 && nearShare*c.rate > estimate
+	if waited && nearShare*(bytes-s.unasked) > bytes {
 		c.queued = now
 	}
-	if float64(s.missing) > lossyShare*float64(s.messages) {
+	if waited && c.queued != now || float64(s.missing) > lossyShare*float64(s.messages) {
 		c.lossy = now
 	}
 	if max(c.queued, c.lossy) == now { // the link may have fallen

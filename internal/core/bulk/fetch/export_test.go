@@ -6,4 +6,4 @@ import "time"
 func (f *Fetcher) Open() int { return len(f.lanes[live].open) + len(f.lanes[old].open) }
 
 // Timed tells the pace how long an answer has waited.
-func (f *Fetcher) Timed(wait time.Duration) { f.link.timed(wait, f.rate()) }
+func (f *Fetcher) Timed(wait time.Duration) { f.link.timed(wait, 0, f.rate()) }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 )
 
@@ -29,6 +30,8 @@ func (f *Fetcher) hedge(t *Target, now env.Time) {
 		return cmp.Or(cmp.Compare(b.odds, a.odds), cmp.Compare(b.peer.Heard, a.peer.Heard))
 	})
 	for _, b := range others[:min(t.copies-1, len(others))] {
-		b.draft, b.drafted, b.hedges = asked.draft, asked.drafted, true
+		if b.peer.Spend(peer.Useful) {
+			b.draft, b.drafted, b.hedges = asked.draft, asked.drafted, true
+		}
 	}
 }

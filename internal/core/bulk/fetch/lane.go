@@ -90,6 +90,7 @@ func (f *Fetcher) dequeue(t *Target) {
 	if t.state == open {
 		l.open, l.load, q.load = slices.DeleteFunc(l.open, same), l.load-t.load, q.load-t.load
 		t.claims, t.requests, t.asked, t.widenAt, t.copies, t.lost = nil, nil, nil, 0, 0, false
+		f.recount(t)
 		if t.kind == live && t.pulled > 0 && !t.collecting() {
 			t.producer.served = f.Env.Now()
 		}

@@ -117,6 +117,9 @@ func uplinkOf(p *peer.Peer) float64 {
 	return float64(p.UpKbit) * wire.Kbit
 }
 
+// liveWindow returns the shreds that a peer's uplink sends in liveTime.
+func liveWindow(p *peer.Peer) int { return int(uplinkOf(p)*liveTime.Seconds()) / block.MaxShred }
+
 // speed is the shreds a second that the window yields.
 func (s *source) speed() float64 { return s.window / s.delay.Seconds() }
 

@@ -21,7 +21,7 @@ const (
 	// openBlocks bounds their number. It takes more small blocks to fill a path, so each that is pulled adds openGrowth,
 	// up to mostOpen, until the producer has none in the lane. More makes each review longer.
 	openBlocks, openGrowth, mostOpen = 64, 16, 1024
-	// maxHeld bounds the bytes of all assemblies, and maxHeldEach those of one producer, beyond which a
+	// maxHeld bounds the bytes of the assemblies that nobody is asked for, and maxHeldEach those of one producer, beyond which a
 	// push is not collected. What a push brought of a block that goes to the old lane is kept within keptOld.
 	maxHeld, maxHeldEach, keptOld = 128 << 20, 96 << 20, 32 << 20
 	// A block of which 1/begunShare has come keeps its assembly when there is no room for a newer one.
@@ -40,16 +40,11 @@ const (
 	// pieceTime is the share of the downlink that one request for an old block asks for, and minPiece the
 	// least in shreds. More means fewer requests, and burstier answers.
 	pieceTime, minPiece = 2 * time.Millisecond, 16
-	// liveTime is how much of its uplink a peer is asked for at once for live blocks, and unprovenWindow the most
-	// shreds until it has delivered some. More saves round trips, and stakes more on a peer that may be mute.
-	liveTime, unprovenWindow = 80 * time.Millisecond, 16
-	// An old block is asked of one more peer if those that it has would take over shareAfter. Less finishes
-	// blocks more in order, and has more disks read each.
-	shareAfter = time.Second
-	// readCost is how much sooner a peer must deliver to be worth its read of an old block.
-	readCost = 50 * time.Millisecond
+	// liveTime is how much of its uplink a peer is asked for at once for live blocks. Until it has delivered some, that is at most
+	// 1/trialShare of what is missing, or unprovenWindow shreds. More saves round trips, and stakes more on a peer that may be mute.
+	liveTime, trialShare, unprovenWindow = 80 * time.Millisecond, 16, 16
 	// extras is how many extra sources are asked for old blocks on the chance that they have them. More fill a
-	// faster link, and share each block among more disks.
+	// faster link, and spread its budget over more peers.
 	extras = 24
 	// rotateEvery is how often the slowest extra source makes way for a peer not tried yet.
 	rotateEvery = 2 * time.Second

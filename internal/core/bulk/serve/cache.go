@@ -13,7 +13,7 @@ import (
 const (
 	// Recent blocks and those that were read whole each have this much room, so that neither evicts the
 	// other. Others are served by their indexes.
-	cacheBytes  = 2 * block.MaxSize
+	cacheBytes  = block.MaxSize
 	cacheBlocks = 256
 	// keepRecent outlasts the time in which a block is pulled as live.
 	keepRecent = 12 * time.Second

@@ -10,8 +10,9 @@ import (
 
 // A saved block whose index is in memory is served by reading only the stripes that are asked for.
 
-// indexBytes holds the indexes of 4,000 blocks of 1.5 MB, or of 250 of 32 MiB. A block without one is read whole, once.
-const indexBytes = 16 << 20
+// indexBytes holds the indexes of 3,600 blocks of 1.5 MB, or of 250 of 32 MiB. A block without one is read whole, once.
+// Each takes about indexOverhead beside its digests.
+const indexBytes, indexOverhead = 16 << 20, 512
 
 // indexes keeps the latest that were put.
 type indexes struct {
@@ -28,15 +29,15 @@ func (all *indexes) get(h *block.Header, ref block.Ref) *shred.Index {
 	return nil
 }
 
-// put keeps the index of a Complete block, unless one request can ask for all of that.
+// put keeps the index of a Complete block, unless that is no larger than a stripe can be.
 func (all *indexes) put(parts *assembly.Assembly) {
 	x := parts.Index()
-	if x == nil || x.Layout.Data <= wire.MaxPulled || all.byRef[parts.Ref] != nil {
+	if x == nil || x.Layout.Data <= block.MaxStripe || all.byRef[parts.Ref] != nil {
 		return
 	}
-	all.byRef[parts.Ref], all.order, all.bytes = x, append(all.order, parts.Ref), all.bytes+x.Bytes()
+	all.byRef[parts.Ref], all.order, all.bytes = x, append(all.order, parts.Ref), all.bytes+x.Bytes()+indexOverhead
 	for all.bytes > indexBytes {
-		all.bytes -= all.byRef[all.order[0]].Bytes()
+		all.bytes -= all.byRef[all.order[0]].Bytes() + indexOverhead
 		delete(all.byRef, all.order[0])
 		all.order = all.order[1:]
 	}

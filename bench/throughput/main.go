@@ -3,7 +3,7 @@
 //
 //	go run ./bench/throughput -sizes 131072,1500000 -rounds 3 OLD NEW
 //
-// The nodes run on the loopback of a new network namespace, so it needs Linux, unshare, taskset, ip and nft.
+// NEW@3 runs NEW with header_version = 3. The nodes run on the loopback of a new network namespace, so it needs Linux, unshare, taskset, ip and nft.
 package main
 
 import (

@@ -53,6 +53,10 @@ type network struct {
 
 // start returns once all nodes are ready. Close the network even if it fails.
 func (n *network) start(ctx context.Context, binary string) (err error) {
+	var header string
+	if name, version, given := strings.Cut(binary, "@"); given {
+		binary, header = name, "header_version = "+version+"\n"
+	}
 	if n.disk, err = os.MkdirTemp("", "throughput"); err != nil {
 		return err
 	} else if n.memory, err = os.MkdirTemp(*memory, "throughput"); err != nil {
@@ -70,7 +74,7 @@ func (n *network) start(ctx context.Context, binary string) (err error) {
 		return err
 	}
 	const settings = "name = 'throughput'\nconfirmations = 1\nproducers = ['%s']\nbootstrap = ['%s']\n[limits]\nblocks_per_second = 100000\nblock_bytes_per_second = 1e10\n"
-	if err := os.WriteFile(file, fmt.Appendf(nil, settings, n.nodes[producer].key, address(int(relay))), 0o600); err != nil {
+	if err := os.WriteFile(file, fmt.Appendf([]byte(header), settings, n.nodes[producer].key, address(int(relay))), 0o600); err != nil {
 		return err
 	}
 	for i, node := range n.nodes {

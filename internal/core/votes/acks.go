@@ -12,13 +12,16 @@ const maxAcks = 256
 
 // acks answers handoffs. One VoteAck names all that came from a peer while the most urgent of them could wait.
 type acks struct {
-	out  *sender
-	owed map[*peer.Peer]*wire.VoteAck
+	out   *sender
+	relay *relay
+	owed  map[*peer.Peer]*wire.VoteAck
 	// urgent are the peers that are answered at the end of the turn.
 	urgent []*peer.Peer
 }
 
-func newAcks(out *sender) *acks { return &acks{out: out, owed: map[*peer.Peer]*wire.VoteAck{}} }
+func newAcks(out *sender, r *relay) *acks {
+	return &acks{out: out, relay: r, owed: map[*peer.Peer]*wire.VoteAck{}}
+}
 
 // answer queues the ack or the decline of a handoff. A pass needs no ack.
 func (a *acks) answer(to *peer.Peer, m *wire.VoteHandoff, taken bool) {
@@ -28,6 +31,9 @@ func (a *acks) answer(to *peer.Peer, m *wire.VoteHandoff, taken bool) {
 	ack, begun := a.owed[to]
 	if !begun {
 		ack = new(wire.VoteAck)
+		if !a.relay.interest.holds(to) {
+			ack.Rate = a.relay.load.tell().Votes
+		}
 		a.owed[to] = ack
 	}
 	if taken {

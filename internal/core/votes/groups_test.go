@@ -239,6 +239,31 @@ func TestANarrowVotersVotesSpreadAfterAShortCut(t *testing.T) {
 	w.expect(w.nodes, cast[1], 1)
 }
 
+// Its contacts answer its polls and take no handoff, so it has no cause to become a holder.
+func TestHoldersCollectTheVotesThatANarrowVoterCouldNotPush(t *testing.T) {
+	t.Parallel()
+	for _, unasked := range []time.Duration{0, 2 * Window} {
+		w, narrow, _ := narrowWorld(t)
+		voter, served := narrow[0], w.clock.Now()+unasked
+		voter.filter = func(m wire.Message) wire.Message {
+			if batch, ok := m.(*wire.VoteBatch); ok && batch.Answer && w.clock.Now() > served {
+				return m
+			}
+			return mute(m)
+		}
+		cast := w.voteInGroups(time.Second, voter)
+		w.run(tellingTime)
+		if unasked == 0 {
+			w.expect(w.nodes, cast[1], 1)
+		} else if n := narrow[1].toldOf(1); n.lacks(cast[1]) > 0 {
+			n.expectTold(cast[1])
+		}
+		if voter.givenUp() == 0 {
+			t.Error("no vote was given up")
+		}
+	}
+}
+
 func TestHoldersThatServeNothingCostNoVote(t *testing.T) {
 	t.Parallel()
 	w, narrow, holders := narrowWorld(t)

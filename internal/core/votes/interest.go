@@ -22,8 +22,8 @@ const (
 	holdTerm = time.Minute
 	// It takes a group for readerLinger after its last reader, by when that has been told of its losses.
 	readerLinger = retention + 2*Window
-	// A narrow node is narrowHandicap times less likely to be drawn for a crew.
-	narrowHandicap = 64
+	// A narrow node is narrowHandicap times less likely to be drawn as a delegate or a carrier.
+	narrowHandicap = 2048
 	// passingTerm is longer than the wait for an echo.
 	passingTerm = 3 * time.Second
 	// The interest is reviewed every reviewPause. Each review tells up to toldAtOnce far contacts, and neighbours hear a change in retellings more.
@@ -117,7 +117,7 @@ func (i *interest) weight(p *peer.Peer) float64 {
 	if i.holds(p) {
 		return 1
 	}
-	return 1.0 / (narrowHandicap * provenWeight)
+	return 1.0 / narrowHandicap
 }
 
 // holders returns the members that take every vote, or all of them if no such member is alive.
@@ -154,10 +154,6 @@ func (i *interest) needed() bool {
 		}
 	}
 	return better < holdersEach
-}
-
-func (i *interest) overloaded() bool {
-	return i.env.Lag() > 0 || i.relay.load.neighbourLag.Widespread() || i.relay.load.strained()
 }
 
 // wantedGroups returns the groups that are read, or have lately been.
@@ -237,10 +233,11 @@ func (i *interest) doubt() {
 	}
 }
 
-// hold makes the node a holder for some time, unless that would add to an overload.
-func (i *interest) hold(term time.Duration) {
-	if i.window.narrow() && !i.overloaded() {
-		i.holdUntil = max(i.holdUntil, i.env.Now()+term)
+// abandoned makes the node a holder, after holders have left its wants unanswered. Hostile ones so bring back a network in which
+// all hold. Under an overload that would only add to it.
+func (i *interest) abandoned() {
+	if load := i.relay.load; i.window.narrow() && i.env.Lag() == 0 && !load.neighbourLag.Widespread() && !load.strained() {
+		i.holdUntil = i.env.Now() + holdTerm
 		i.timer.Within(0)
 	}
 }
@@ -264,8 +261,11 @@ func (i *interest) casts(voter *ident.Key) {
 	}
 }
 
-// passed notes the vote by whose return a narrow member will know that its pass of a last hop was done.
-func (i *interest) passed(from *peer.Peer, m *wire.VoteHandoff) {
+// handed notes a handoff. If it is a narrow member's pass, one vote is to go back, by which that will know that the last hop was done.
+func (i *interest) handed(from *peer.Peer, m *wire.VoteHandoff) {
+	if i.window.narrow() && !i.peers.Get(from).toldNarrow {
+		i.tell(from)
+	}
 	if m.Passes == 0 || len(m.Votes) == 0 || i.holds(from) {
 		return
 	}
@@ -430,4 +430,34 @@ func (w *window) tallyOf(groups wire.Groups, first, end uint64) *wire.VoteTally 
 		}
 	}
 	return t
+}
+
+// narrowPoll returns a narrow node's poll, from a slot on or earlier. Its slots count only the stranded votes: nobody needs others from it.
+func (w *window) narrowPoll(first uint64) *wire.VoteTally {
+	t := &wire.VoteTally{Poll: true, First: first, Groups: w.groups}
+	for index := w.oldestKept(); index <= w.now()>>slotBits; index++ {
+		if s := w.slot(index); s != nil && len(s.stranded) > 0 {
+			t.First = min(t.First, index)
+			t.Slots = append(t.Slots, make([]wire.SlotSum, int(index-t.First)-len(t.Slots))...)
+			t.Slots = append(t.Slots, wire.SlotSum{Count: uint32(len(s.stranded))})
+		}
+	}
+	return t
+}
+
+// collect asks a narrow peer for the stranded votes that its poll shows. They spread from here by recovery.
+func (r *recovery) collect(from *peer.Peer, poll *wire.VoteTally) {
+	var filters []wire.SlotFilter
+	for i, sum := range poll.Slots {
+		index := poll.First + uint64(i)
+		if sum.Count == 0 || index < r.window.oldestKept() || index >= r.window.now()>>slotBits {
+			continue
+		}
+		if filters = append(filters, wire.SlotFilter{Slot: index, Parts: 1}); index <= r.window.oldestTallied()+micros(idlePoll)>>slotBits {
+			r.seek(index, index)
+		}
+	}
+	if len(filters) > 0 && !from.Banned(r.env.Now()) {
+		r.out.send(from, rankControl, wantsOf(filters, wire.VoteWant{MaxRank: r.load.ceiling})...)
+	}
 }

@@ -87,7 +87,7 @@ func TestWitnessesAreAskedForLittleButTheSamples(t *testing.T) {
 	w.vote(w.nodes[:1], 5000, 300*time.Millisecond)
 	w.run(time.Second)
 	asked := slices.Collect(voter.window.slot(index).all())[:samples]
-	answer := witness.server.wanted(voter.window.wantsFor(asked, func(v *wire.Vote) bool { return slices.Contains(asked, v) })[0].(*wire.VoteWant))
+	answer := witness.server.wanted(witness.view[voter], voter.window.wantsFor(asked, func(v *wire.Vote) bool { return slices.Contains(asked, v) })[0].(*wire.VoteWant))
 	for _, vote := range asked {
 		if !slices.ContainsFunc(answer, func(v *wire.Vote) bool { return v.ID == vote.ID }) {
 			t.Error("a sample is not in the answer")

@@ -29,7 +29,8 @@ type slot struct {
 	watched map[*wire.Vote]suspicion
 
 	// stranded is the own votes that were not seen to get out in their window, until a peer has shown the whole slot.
-	stranded []*wire.Vote
+	stranded   []*wire.Vote
+	collectors []*peer.Peer
 
 	wants  int  // how often it was asked for
 	agreed bool // some peer had just these votes
@@ -69,6 +70,16 @@ func (s *slot) withholds(v *wire.Vote) bool { return s.marks[v].withheld }
 func (s *slot) told(from *peer.Peer, theirs wire.SlotSum) {
 	if theirs == s.whole && len(s.holders) < 2 && !slices.Contains(s.holders, from) {
 		s.holders, s.stranded = append(s.holders, from), nil
+	}
+}
+
+// collectedBy notes that a holder has asked a narrow node for the stranded votes. No tally shows that it has got them, so several must.
+func (s *slot) collectedBy(p *peer.Peer) {
+	if !slices.Contains(s.collectors, p) {
+		s.collectors = append(s.collectors, p)
+	}
+	if len(s.collectors) == holdersEach {
+		s.stranded, s.collectors = nil, nil
 	}
 }
 

@@ -42,3 +42,28 @@ func TestSoundRelaysPassTheirSpotChecks(t *testing.T) {
 		t.Errorf("%d checks were passed, and %d failed", passed, benched)
 	}
 }
+
+func TestVotesThatWaitForAFullBatchAreServedToAWitnessAndDoNotHoldUpUrgentOnes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 0, pushOnly)
+	n, voter, asker := w.nodes[0], w.nodes[1], w.nodes[2]
+	w.vote(w.nodes[1:2], 2*stormRate, Window)
+	w.run(batchWait)
+	arrive := func(data string, rank uint16) *wire.Vote {
+		vote := &wire.Vote{Time: n.window.now(), Rank: rank, Data: []byte(data)}
+		vote.Sig = w.suite.Sign(voter.key, vote.AppendSigned(nil, n.roll.domain))
+		vote.Name(voter.self, n.roll.domain)
+		n.intake.queues[leaf].flushed = n.env.Now()
+		n.hear(voter, batch(vote))
+		return vote
+	}
+	asked := arrive("asked for", 1)
+	w.run(maxTick + oneWay)
+	w.expect(w.nodes[:1], []string{"asked for"}, 0)
+	n.hear(asker, &wire.VoteWant{MaxRank: noCeiling, Filters: []wire.SlotFilter{{Slot: asked.Time >> slotBits, Parts: 1}}})
+	w.run(2 * oneWay)
+	w.expect([]*node{n, asker}, []string{"asked for"}, 1)
+	arrive("urgent", 0)
+	w.run(maxTick + oneWay)
+	w.expect(w.nodes[:1], []string{"urgent"}, 1)
+}

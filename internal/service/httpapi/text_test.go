@@ -26,9 +26,10 @@ func TestTextIsAsTheStandardLibraryWritesIt(t *testing.T) {
 }
 
 func TestAVoteEventCostsNoAllocation(t *testing.T) {
+	var times timeWriter
 	signed := make([]byte, 185)
 	vote, text := larkcast.Vote{Data: signed[57:], Signed: signed, Signature: make([]byte, 64)}, make([]byte, 0, 1024)
-	allocations := testing.AllocsPerRun(10, func() { appendVote(text, &vote, true, new(timeWriter)) })
+	allocations := testing.AllocsPerRun(10, func() { appendVote(text, &vote, true, &times) })
 	if allocations > 0 {
 		t.Fatal(allocations)
 	}

@@ -20,7 +20,6 @@ const (
 // quiet node wakes nobody. A full parcel goes to the sender, if there is a processor for it, and so does all that follows
 // until the sender has caught up. Only the owner calls the methods.
 type outbox struct {
-	socket udp.Socket
 	next   *parcel
 	packer packer
 
@@ -53,7 +52,7 @@ func (o *outbox) flush() {
 	case o.handed > o.back || o.next.datagrams >= fullParcel && runtime.GOMAXPROCS(0) > 1:
 		o.handOver()
 	default:
-		o.packer.send(o.next, o.socket)
+		o.packer.send(o.next)
 		o.handed, o.back = o.handed+1, o.back+1
 	}
 	for len(o.waiting) > 0 && o.waiting[0].parcels <= o.back {
@@ -66,7 +65,7 @@ func (o *outbox) flush() {
 func (o *outbox) handOver() {
 	if o.queue == nil {
 		o.queue, o.sent = make(chan *parcel, maxParcels), make(chan *parcel, maxParcels)
-		go send(o.queue, o.sent, o.socket)
+		go send(o.queue, o.sent, o.packer.socket)
 	}
 	if o.handed-o.back == maxParcels {
 		o.takeBack()
@@ -87,10 +86,10 @@ func (o *outbox) takeBack() {
 
 // send is the sender's loop.
 func send(queue <-chan *parcel, sent chan<- *parcel, socket udp.Socket) {
-	var k packer
+	k := packer{socket: socket}
 	for p := range queue {
 		processors.Hurry()
-		k.send(p, socket)
+		k.send(p)
 		sent <- p
 	}
 }

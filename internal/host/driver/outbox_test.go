@@ -23,11 +23,14 @@ func TestJoinedRunsUseEachCounterOnceWithTheirManifestsFirst(t *testing.T) {
 		s, stripe := clearSealer{make(chan struct{})}, []wire.Message{&wire.Manifest{}, &wire.Shred{}}
 		close(s.gate)
 		r.do(t, func() {
-			for _, counter := range []uint32{0, 2, 5} { // 4 was sealed by the core
-				r.Send(wire.Datagram{Run: &wire.Run{Sealer: s, First: wire.Header{Counter: counter}, Messages: stripe}})
+			for _, counter := range []uint32{0, 2, 4, 7} { // the third would lead by too much, and 6 was sealed by the core
+				r.Send(wire.Datagram{Run: &wire.Run{Sealer: s, First: wire.Header{Counter: counter}, Messages: stripe, Lead: 2}})
 			}
 		})
-		for _, want := range []string{"0 *wire.Manifest", "1 *wire.Manifest", "2 *wire.Shred", "3 *wire.Shred", "5 *wire.Manifest", "6 *wire.Shred"} {
+		for _, want := range []string{
+			"0 *wire.Manifest", "1 *wire.Manifest", "2 *wire.Shred", "3 *wire.Shred",
+			"4 *wire.Manifest", "5 *wire.Shred", "7 *wire.Manifest", "8 *wire.Shred",
+		} {
 			if got := <-r.pipe.out; got != want {
 				t.Fatalf("got %s, want %s", got, want)
 			}

@@ -5,8 +5,8 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// sendPiece is how many datagrams are sealed before they go to the socket, so that they are still in the cache.
-const sendPiece = 96
+// sendPiece is how many bytes are sealed before they go to the socket, so that they are still in the cache.
+const sendPiece = 96 << 10
 
 // parcel is what the core has sent, in order, in memory that is used again.
 type parcel struct {
@@ -45,41 +45,43 @@ func (p *parcel) reset() {
 
 // packer is the memory in which one goroutine seals parcels.
 type packer struct {
-	list  []wire.Datagram
-	bytes []byte
+	socket udp.Socket
+	list   []wire.Datagram
+	bytes  []byte
 }
 
 // send seals a parcel's runs, writes all of it, and empties it.
-func (k *packer) send(p *parcel, socket udp.Socket) {
-	for rest := p.entries; len(rest) > 0; {
-		n := 1
-		if rest[0].run.Sealer == nil {
+func (k *packer) send(p *parcel) {
+	for rest, n := p.entries, 0; len(rest) > 0; rest = rest[n:] {
+		if n = 1; rest[0].run.Sealer == nil {
 			k.list = append(k.list, rest[0].Datagram)
 		} else {
 			n = joined(rest)
 			k.sealJoined(rest[:n])
 		}
-		if rest = rest[n:]; len(rest) == 0 || len(k.bytes) >= sendPiece*wire.MaxDatagram {
-			socket.Write(k.list)
-			clear(k.list)
-			k.list, k.bytes = k.list[:0], k.bytes[:0]
-		}
 	}
+	k.write()
 	p.reset()
 }
 
-// joined counts the leading runs that have one Sealer and consecutive counters, as far as their shreds fill one packet.
+func (k *packer) write() {
+	if len(k.list) > 0 {
+		k.socket.Write(k.list)
+	}
+	clear(k.list)
+	k.list, k.bytes = k.list[:0], k.bytes[:0]
+}
+
+// joined counts the leading runs that have one Sealer and consecutive counters, as far as their manifests may go first.
 func joined(entries []entry) int {
 	first := &entries[0].run
 	n, datagrams := 1, len(first.Messages)
 	for ; n < len(entries); n++ {
 		next := &entries[n].run
-		if next.Sealer != first.Sealer || next.First.Counter != first.First.Counter+uint32(datagrams) {
+		if next.Sealer != first.Sealer || next.First.Counter != first.First.Counter+uint32(datagrams) || datagrams > next.Lead {
 			break
 		}
-		if datagrams += len(next.Messages); datagrams-(n+1) > udp.MaxRun { // but for a manifest each
-			break
-		}
+		datagrams += len(next.Messages)
 	}
 	return n
 }
@@ -87,22 +89,30 @@ func joined(entries []entry) int {
 // sealJoined seals the manifests of some runs first, and then the rest. The kernel takes only datagrams of one size as
 // one packet, so a manifest between two stripes costs a packet. The counters rise in the new order.
 func (k *packer) sealJoined(entries []entry) {
-	counter := entries[0].run.First.Counter
+	h := entries[0].run.First
 	for _, manifests := range [...]bool{true, false} {
+		sealed := 0
 		for i := range entries {
-			for _, m := range entries[i].run.Messages {
-				if _, is := m.(*wire.Manifest); is == manifests {
-					k.seal(&entries[i], counter, m)
-					counter++
+			e := &entries[i]
+			for _, m := range e.run.Messages {
+				if _, is := m.(*wire.Manifest); is != manifests {
+					continue
 				}
+				if sealed%udp.MaxRun == 0 && len(k.bytes) >= sendPiece { // between two packets
+					k.write()
+				}
+				k.seal(e, h, m)
+				h.Counter++
+				sealed++
 			}
 		}
 	}
 }
 
-func (k *packer) seal(e *entry, counter uint32, m wire.Message) {
-	at, h := len(k.bytes), e.run.First
-	h.Counter = counter
+func (k *packer) seal(e *entry, h wire.Header, m wire.Message) {
+	at := len(k.bytes)
 	k.bytes = e.run.Sealer.AppendSealed(k.bytes, h, m)
-	k.list = append(k.list, wire.Datagram{Addr: e.Addr, Local: e.Local, Size: len(k.bytes) - at, Bytes: k.bytes[at:], Tag: e.Tag.Of(m)})
+	k.list = append(k.list, e.Datagram)
+	d := &k.list[len(k.list)-1]
+	d.Size, d.Bytes, d.Tag = len(k.bytes)-at, k.bytes[at:], e.Tag.Of(m)
 }

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A read beyond either end of a packet would kill the test.
+// A read beyond either end of a packet or its tail would kill the test.
 func TestNothingBesideAPacketIsRead(t *testing.T) {
 	size := os.Getpagesize()
 	pages, err := unix.Mmap(-1, 0, 3*size, unix.PROT_NONE, unix.MAP_ANON|unix.MAP_PRIVATE)
@@ -21,8 +21,10 @@ func TestNothingBesideAPacketIsRead(t *testing.T) {
 	err = unix.Mprotect(page, unix.PROT_READ|unix.PROT_WRITE)
 	for length := TagSize; err == nil && length < maxText+3*blockSize; length++ {
 		for head := range min(blockSize, length-TagSize) + 1 {
-			for _, packet := range [][]byte{page[:length], page[size-length:]} {
-				k.Seal(packet, head, 1)
+			tail := max(0, length-TagSize-head-length%edge)
+			for _, places := range [][2][]byte{{page[:length], page[size-tail:]}, {page[size-length:], page[:tail]}} {
+				packet := places[0]
+				k.Seal(packet, head, places[1], 1)
 				if _, authentic := k.Open(packet, head, 1); !authentic {
 					t.Errorf("%d bytes with a head of %d do not open", length, head)
 				}

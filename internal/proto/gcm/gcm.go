@@ -20,6 +20,8 @@ const (
 	// The vector code takes texts of more than its step of sixteen blocks. Shorter ones gain little, and a session that carries
 	// only those needs no tables.
 	minText, maxText = 16*blockSize + 1, (maxBlocks - 2) * blockSize
+	// edge is how much of either end of a text the vector code needs in place.
+	edge = 2 * blockSize
 )
 
 // Key is one direction of a session. Several goroutines may use it at once.
@@ -50,11 +52,18 @@ func (k *Key) suits(head, text int) bool {
 }
 
 // Seal encrypts a packet but for its first head bytes, which it only authenticates, and its last TagSize, where it puts the tag.
-// A counter must never be used twice.
-func (k *Key) Seal(packet []byte, head int, counter uint32) {
+// The text ends with tail, for which the packet only has the room, so that it need not be copied. A counter must never be used twice.
+func (k *Key) Seal(packet []byte, head int, tail []byte, counter uint32) {
 	text := packet[head : len(packet)-TagSize]
-	if k.suits(head, len(text)) {
-		seal(k.tables(), &packet[0], head, len(text), counter)
+	at, vector := len(text)-len(tail), k.suits(head, len(text))
+	if vector && at <= edge {
+		copy(text[at:edge], tail)
+		copy(text[len(text)-edge:], tail[len(tail)-edge:])
+		seal(k.tables(), &packet[0], &tail[len(tail)-1], head, len(text), counter)
+		return
+	}
+	if copy(text[at:], tail); vector {
+		seal(k.tables(), &packet[0], &text[len(text)-1], head, len(text), counter)
 		return
 	}
 	nonce := nonces.Get().(*[12]byte)

@@ -26,13 +26,16 @@ func reference(secret [32]byte, head, text []byte, counter uint32) []byte {
 	return aead.Seal(slices.Clone(head), binary.BigEndian.AppendUint32(make([]byte, 8), counter), text, head)
 }
 
-// compare seals and opens a packet that lies between two others, which must stay as they are.
+// compare seals and opens a packet that lies between two others, which must stay as they are. The counter also picks its tail.
 func compare(t *testing.T, k *Key, secret [32]byte, head, text []byte, counter uint32) {
 	t.Helper()
-	beside := bytes.Repeat([]byte{0xa5}, 300)
-	all := slices.Concat(beside, head, text, beside[:TagSize], beside)
+	beside, at := bytes.Repeat([]byte{0xa5}, 300), min(int(counter%(2*edge)), len(text))
+	if at == 2*edge-1 {
+		at = len(text)
+	}
+	all := slices.Concat(beside, head, text[:at], make([]byte, len(text)-at+TagSize), beside)
 	packet := all[len(beside) : len(all)-len(beside)]
-	k.Seal(packet, len(head), counter)
+	k.Seal(packet, len(head), text[at:], counter)
 	if !bytes.Equal(all, slices.Concat(beside, reference(secret, head, text, counter), beside)) {
 		t.Fatalf("%d bytes behind %d are sealed wrongly", len(text), len(head))
 	}
@@ -109,18 +112,18 @@ func TestNoChangeIsAcceptedAndNothingOfItIsLeft(t *testing.T) {
 
 func BenchmarkShred(b *testing.B) {
 	for _, name := range []string{"vector", "standard"} {
-		k, packet := newKey(b, [32]byte{1}), make([]byte, 10+1165+TagSize)
+		k, packet, data := newKey(b, [32]byte{1}), make([]byte, 10+1165+TagSize), make([]byte, 1152)
 		if name == "standard" {
 			k.tables = nil
 		}
 		b.Run("seal/"+name, func(b *testing.B) {
 			for b.Loop() {
-				k.Seal(packet, 10, 1)
+				k.Seal(packet, 10, data, 1)
 			}
 		})
 		b.Run("seal and open/"+name, func(b *testing.B) {
 			for b.Loop() {
-				k.Seal(packet, 10, 1)
+				k.Seal(packet, 10, data, 1)
 				k.Open(packet, 10, 1)
 			}
 		})

@@ -14,10 +14,11 @@ var blockNumbers = func() (blocks [1 + maxBlocks][blockSize]byte) {
 	return blocks
 }()
 
-// seal is Key.Seal for the lengths that suit it.
+// seal is Key.Seal for the lengths that suit it. It reads the first and the last edge bytes of the text from the packet, and the rest
+// from a source, of which it is given the last byte.
 //
 //go:noescape
-func seal(t *tables, packet *byte, head, text int, counter uint32)
+func seal(t *tables, packet, sourceLast *byte, head, text int, counter uint32)
 
 // open is Key.Open for the lengths that suit it, but decrypts a false packet too.
 //

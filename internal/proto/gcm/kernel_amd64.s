@@ -20,7 +20,7 @@ GLOBL keep<>(SB), RODATA|NOPTR, $32
 // products. Y14 reverses a block, and Y15 is the nonce under the first round key. Y12 and Y13 are free.
 //
 // SI is the tables, DI the text that is yet to be encrypted and CX its length. BX is the block numbers of the next chunk.
-// R8 is the text that is yet to be hashed, and R9 its first power.
+// R8 is the text that is yet to be hashed, and R9 its first power. What is to go to DI is read R12 bytes further on.
 
 // MULTIPLY adds the products of the two blocks in Y12, which are reversed, with two powers. It is Karatsuba's method.
 #define MULTIPLY(at, POWERS) \
@@ -59,10 +59,15 @@ GLOBL keep<>(SB), RODATA|NOPTR, $32
 #define HASHED(bytes) ADDQ $bytes, R8; ADDQ $bytes, R9
 #define ENCRYPTED(bytes) ADDQ $bytes, DI; SUBQ $bytes, CX
 
-#define APPLY(at, Y) VPXOR at(DI), Y, Y; VMOVDQU Y, at(DI)
-#define APPLY_CHUNK \
-	APPLY(0, Y0); APPLY(32, Y1); APPLY(64, Y2); APPLY(96, Y3); APPLY(128, Y4); APPLY(160, Y5); APPLY(192, Y6); APPLY(224, Y7); \
+#define APPLY_IN_PLACE(at, Y) VPXOR at(DI), Y, Y; VMOVDQU Y, at(DI)
+#define APPLY(at, Y) VPXOR at(DI)(R12*1), Y, Y; VMOVDQU Y, at(DI)
+#define APPLY_OTHERS \
+	APPLY(32, Y1); APPLY(64, Y2); APPLY(96, Y3); APPLY(128, Y4); APPLY(160, Y5); APPLY(192, Y6); APPLY(224, Y7); \
 	ENCRYPTED(256)
+
+// FETCH asks for a chunk of the source, and at its end for what follows it, which is most often the next to be sealed.
+#define FETCH(at) \
+	PREFETCHT0 at(DI)(R12*1); PREFETCHT0 (at+64)(DI)(R12*1); PREFETCHT0 (at+128)(DI)(R12*1); PREFETCHT0 (at+192)(DI)(R12*1)
 
 // SPILL leaves the last chunk of key stream on the stack, at BX.
 #define SPILL \
@@ -128,19 +133,29 @@ GLOBL keep<>(SB), RODATA|NOPTR, $32
 
 #define TAG REDUCE; VPSHUFB X14, X9, X9; VPXOR (SP), X9, X9
 
-// func seal(t *tables, packet *byte, head, text int, counter uint32)
-TEXT ·seal(SB), NOSPLIT, $272-36
+// func seal(t *tables, packet, sourceLast *byte, head, text int, counter uint32)
+TEXT ·seal(SB), NOSPLIT, $272-44
 	MOVQ t+0(FP), SI
 	MOVQ packet+8(FP), DI
-	MOVQ head+16(FP), DX
-	MOVQ text+24(FP), CX
-	MOVL counter+32(FP), R11
+	MOVQ sourceLast+16(FP), R12
+	MOVQ head+24(FP), DX
+	MOVQ text+32(FP), CX
+	MOVL counter+40(FP), R11
 	BEGIN
 	LEAQ (DI)(CX*1), DX
+	SUBQ DX, R12
+	INCQ R12
+	FETCH(512)
 	STREAM(NO_HASH)
+	APPLY_IN_PLACE(0, Y0)
+	JMP  others
 
 chunk:
-	APPLY_CHUNK
+	APPLY(0, Y0)
+
+others:
+	APPLY_OTHERS
+	FETCH(512)
 	STREAM(HASH)
 	HASHED(256)
 	CMPQ CX, $256
@@ -164,7 +179,7 @@ block:
 	TESTQ   CX, CX
 	JLE     end
 	VMOVDQU (BX), X12
-	APPLY(0, X12)
+	APPLY_IN_PLACE(0, X12)
 	KEEP(CX)
 	VPAND   X1, X12, X12
 	VPSHUFB X14, X12, X12
@@ -187,6 +202,7 @@ TEXT ·open(SB), NOSPLIT, $272-41
 	MOVQ head+16(FP), DX
 	MOVQ text+24(FP), CX
 	MOVL counter+32(FP), R11
+	XORL R12, R12
 	BEGIN
 
 	// The tag joins its mask before the last block overwrites it, so a true one makes the result zero.
@@ -197,7 +213,8 @@ TEXT ·open(SB), NOSPLIT, $272-41
 chunk:
 	STREAM(HASH)
 	HASHED(256)
-	APPLY_CHUNK
+	APPLY(0, Y0)
+	APPLY_OTHERS
 	CMPQ CX, $256
 	JGT  chunk
 	STREAM(NO_HASH)
@@ -222,7 +239,7 @@ block:
 	VPSHUFB X14, X12, X12
 	MULTIPLY(0, R9)
 	VMOVDQU (BX), X0
-	APPLY(0, X0)
+	APPLY_IN_PLACE(0, X0)
 	ADDQ    $16, BX
 	HASHED(16)
 	ENCRYPTED(16)

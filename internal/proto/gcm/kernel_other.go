@@ -4,7 +4,7 @@ package gcm
 
 const supported = false
 
-func seal(*tables, *byte, int, int, uint32) { panic("unreachable") }
+func seal(*tables, *byte, *byte, int, int, uint32) { panic("unreachable") }
 
 func open(*tables, *byte, int, int, uint32) bool { panic("unreachable") }
 

@@ -15,6 +15,8 @@ type Run struct {
 	// Messages has one for each datagram. The slice is valid as long as the Datagram's Bytes would be. The data of
 	// its shreds is valid until the host lets that memory be used again: see shred.Stock.
 	Messages []Message
+	// Lead is by how many datagrams its manifest may leave ahead of its place, among the runs before it.
+	Lead int
 }
 
 // Sealer is the outgoing keys of one handshake. Several goroutines may use it at once.

@@ -20,10 +20,9 @@ func fullShred(m Message) *Shred {
 	return nil
 }
 
-func (m *Shred) appendFull(b []byte) []byte {
+func (m *Shred) appendHead(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(append(b, byte(TypeShred)), uint64(m.Block))
-	b = binary.AppendUvarint(binary.BigEndian.AppendUint16(b, m.Index), block.MaxShred)
-	return append(b, m.Data...)
+	return binary.AppendUvarint(binary.BigEndian.AppendUint16(b, m.Index), block.MaxShred)
 }
 
 // readFull reads a payload that is one full shred and nothing else, and reports whether it was.

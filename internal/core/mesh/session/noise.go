@@ -144,9 +144,9 @@ func (c *noiseCipher) SealLater(h Header, run *wire.Run) { run.Sealer, run.First
 func (c *noiseCipher) AppendSealed(b []byte, h Header, m wire.Message) []byte {
 	at := len(b)
 	b = append(binary.BigEndian.AppendUint32(appendPrefix(b, kindData, h.Index), h.Counter), h.Lag)
-	b = slices.Grow(wire.Append(b, m), tagSize)
-	b = b[:len(b)+tagSize]
-	c.out.Seal(b[at:], headerSize, h.Counter)
+	b, tail := wire.AppendHead(b, m)
+	b = slices.Grow(b, len(tail)+tagSize)[:len(b)+len(tail)+tagSize]
+	c.out.Seal(b[at:], headerSize, tail, h.Counter)
 	return b
 }
 

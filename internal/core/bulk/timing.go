@@ -49,11 +49,15 @@ func (b *Mover) Time(t *Transfer, limitedAt env.Time) {
 func (b *Mover) DiskFailing(since env.Time) { b.meter.DiskFailing(since) }
 
 // Stamp returns a message as it is to leave now. One that carries a block's age is copied, since it may be shared.
-func (b *Mover) Stamp(m wire.Message) wire.Message {
+// of is the block of a manifest, or zero if the caller does not know that.
+func (b *Mover) Stamp(m wire.Message, of block.Ref) wire.Message {
 	switch m := m.(type) {
 	case *wire.Manifest:
 		stamped := *m
-		stamped.Stamp = b.meter.Stamp(b.publishedAt(b.refs.Of(&m.Proof.Header)))
+		if of == 0 {
+			of = b.refs.Of(&m.Proof.Header)
+		}
+		stamped.Stamp = b.meter.Stamp(b.publishedAt(of))
 		return &stamped
 	case *wire.Have:
 		stamped := *m

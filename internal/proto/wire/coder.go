@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -178,6 +179,10 @@ func (c *coder) header(h *block.Header) { c.headerOrHint(h, false) }
 
 // headerOrHint is header for a message that may carry a hint's too.
 func (c *coder) headerOrHint(h *block.Header, hints bool) {
+	if c.direction == measuring && h.Seq|uint64(len(h.Label)) != 0 { // every stripe's manifest is measured on its way out
+		c.measure(bareHeader[h.Version] + extraWidth(h.Seq) + extraWidth(uint64(len(h.Label))) + len(h.Label))
+		return
+	}
 	c.fixed(h.Producer[:])
 	varint(c, &h.Seq)
 	c.fixed(h.Prev[:])
@@ -203,8 +208,22 @@ func (c *coder) headerOrHint(h *block.Header, hints bool) {
 		u32(c, &h.Revision)
 	}
 	c.fixed(h.Sig[:])
-	c.require(replaces <= 1 && (h.WellFormed() || h.IsHint() && hints))
+	c.require(c.direction != reading || replaces <= 1 && (h.WellFormed() || h.IsHint() && hints))
 }
+
+// bareHeader has the size of each version's header with no number and no label.
+var bareHeader [math.MaxUint8 + 1]int
+
+func init() {
+	for version := range bareHeader {
+		c := coder{direction: measuring}
+		c.header(&block.Header{Version: block.Version(version)})
+		bareHeader[version] = c.size
+	}
+}
+
+// extraWidth returns how many bytes a varint takes beyond its first.
+func extraWidth(n uint64) int { return (bits.Len64(n|1) - 1) / 7 }
 
 type unsigned interface {
 	~uint8 | ~uint16 | ~uint32 | ~uint64

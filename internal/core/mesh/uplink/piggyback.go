@@ -88,7 +88,7 @@ func (s *Scheduler) takeWaiting(to *peer.Peer) (messages []wire.Message) {
 	for _, compose := range composers {
 		m := compose()
 		if m != nil {
-			messages = append(messages, s.stamp(m))
+			messages = append(messages, s.stamp(m, 0))
 		}
 	}
 	return messages

@@ -17,6 +17,8 @@ type Run struct {
 	// Rank orders the runs of one queue, lowest first. Equal ranks leave in the order of queueing.
 	Rank     int64
 	Messages []wire.Message // not changed, so many runs may share one slice
+	// Bytes is their WireSize, if the caller knows it, and else zero.
+	Bytes int
 	// Spare marks Live data that nobody needs unless other data is lost. It waits in a queue of its
 	// own, which waits for all other Live data, yields to Repair and is no part of any Backlog.
 	Spare bool
@@ -70,5 +72,10 @@ type Congestion struct {
 	Guarded bool
 }
 
-// WireSize returns the most that sending m puts on the wire.
-func WireSize(m wire.Message) int { return wire.Size(m) + wire.MaxEnvelope + wire.IPOverhead }
+// WireSize returns the most that sending some messages puts on the wire.
+func WireSize(messages ...wire.Message) (bytes int) {
+	for _, m := range messages {
+		bytes += wire.Size(m) + wire.MaxEnvelope + wire.IPOverhead
+	}
+	return bytes
+}

@@ -180,7 +180,7 @@ func TestAVoteThatIsDroppedAndThenQueuedHidesNoLoss(t *testing.T) {
 	w.run(Window)
 	other.Paused = true
 	twice := other.sign("twice", n.wall())
-	n.do(func() { n.intake.losses.drop(twice, "drop_vote_check_queue_full", n.window.now()) })
+	n.do(func() { n.intake.losses.onDropped(twice, "drop_vote_check_queue_full", n.window.now()) })
 	n.takes = map[env.Work]time.Duration{env.VerifyVotes: retention}
 	n.hear(other, batch(twice))
 	n.hear(other, &wire.VoteTally{First: twice.Time >> slotBits, Slots: []wire.SlotSum{{Count: 2}}})

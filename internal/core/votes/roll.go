@@ -1,6 +1,7 @@
 package votes
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -126,4 +127,79 @@ func (r *roll) place(key *ident.Key, was int) (index int, ok bool) {
 		}
 	}
 	return 0, false
+}
+
+// directory divides a list that is sorted by voters' tags into even ranges of tags, and has the place at which each begins.
+//
+// Each vote is looked up several times among thousands of voters, from a cold cache. Keys are spread evenly, so this
+// leaves a step or two of a binary search, which still bounds the work for any other keys. The zero value leaves the whole list.
+type directory struct{ starts []int32 }
+
+// newDirectory returns the directory of a list of some length. It has at least one range.
+func newDirectory(ranges, length int, tagAt func(place int) uint32) directory {
+	d := directory{make([]int32, max(1, ranges)+1)}
+	for place := range length {
+		d.starts[d.rangeOf(tagAt(place))+1]++
+	}
+	for i := 1; i < len(d.starts); i++ {
+		d.starts[i] += d.starts[i-1]
+	}
+	return d
+}
+
+func (d directory) rangeOf(tag uint32) int { return int(uint64(tag) * uint64(len(d.starts)-1) >> 32) }
+
+// around returns the places in the list, from first up to, but without, end, among which a tag is or belongs.
+func (d directory) around(tag uint32, length int) (first, end int) {
+	if d.starts == nil {
+		return 0, length
+	}
+	i := d.rangeOf(tag)
+	return int(d.starts[i]), int(d.starts[i+1])
+}
+
+// inserted notes that the list has gained an entry.
+func (d directory) inserted(tag uint32) {
+	if d.starts == nil {
+		return
+	}
+	later := d.starts[d.rangeOf(tag)+1:]
+	for i := range later {
+		later[i]++
+	}
+}
+
+// mostUnlisted is how many voters a want can leave out. Each takes 4 bytes from its filters.
+const mostUnlisted = 128
+
+// unlisted remembers the voters whose votes have just been dropped as unlisted, so that wants can leave them out.
+// A filter cannot hold such a vote, since its ID takes the voter's whole key. It would be fetched at every poll.
+type unlisted struct {
+	env    *env.Env
+	voters []sighting // sorted by tag
+}
+
+// sighting is when a voter's vote last came.
+type sighting struct {
+	tag uint32
+	at  env.Time
+}
+
+func (u *unlisted) came(vote *wire.Vote) {
+	seen := sighting{tagOf(&vote.Voter), u.env.Now()}
+	place, found := slices.BinarySearchFunc(u.voters, seen, func(a, b sighting) int { return cmp.Compare(a.tag, b.tag) })
+	if found {
+		u.voters[place] = seen
+	} else if len(u.voters) < mostUnlisted {
+		u.voters = slices.Insert(u.voters, place, seen)
+	}
+}
+
+// tags returns the voters to leave out. None has the tag of a listed voter, so a forgery cannot keep a vote from the node.
+func (u *unlisted) tags(r *roll) (tags []uint32) {
+	u.voters = slices.DeleteFunc(u.voters, func(s sighting) bool { return u.env.Now()-s.at > Window || r.lists(s.tag) })
+	for _, s := range u.voters {
+		tags = append(tags, s.tag)
+	}
+	return tags
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/route"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -411,12 +412,284 @@ func (o *outbox) requeue(votes []*wire.Vote, waits bool) {
 	})
 }
 
-// fading is a sum that fades with a time constant of a second, which makes it about the rate of what is added.
-type fading struct {
-	sum float64
-	at  env.Time
+// ownJob tells the outbox what becomes of one handoff of the node's own votes.
+type ownJob struct {
+	outbox *outbox
+	votes  []*wire.Vote
+	parcel *parcel // nil if the handoff is to a cell
+	// unacked is what the job has added to the outbox's unackedBytes.
+	unacked int
+	left    env.Time   // when it last left the node
+	to      *peer.Peer // whom it last went to
+	// overtaken says that it was found lost before its timeout.
+	overtaken bool
 }
 
-func (f *fading) value(now env.Time) float64 { return f.sum * math.Exp((f.at - now).Seconds()) }
+// queued notes that the handoff waits for the uplink. It returns what the uplink is to call in place of left.
+func (j *ownJob) queued(to *peer.Peer, left func(sent bool)) func(sent bool) {
+	o, bytes := j.outbox, 0
+	if j.parcel != nil {
+		bytes = wireSize(j.votes)
+	}
+	o.credit.sent(j.votes, to)
+	j.to, j.unacked = to, bytes
+	o.unackedBytes += bytes
+	o.unsentBytes += bytes
+	return func(sent bool) {
+		o.unsentBytes -= bytes
+		j.left = o.env.Now()
+		if j.parcel != nil {
+			o.flights.left(j)
+		}
+		left(sent)
+	}
+}
 
-func (f *fading) add(now env.Time, amount float64) { *f = fading{f.value(now) + amount, now} }
+// rank returns the handoff's place on the uplink.
+func (j *ownJob) rank() int64 {
+	if j.parcel != nil && j.parcel.again {
+		return rankSecondTry
+	}
+	return rankHandoff
+}
+
+// missed notes that a peer's ack is overdue.
+func (j *ownJob) missed(to *peer.Peer, left env.Time) {
+	if !j.overtaken {
+		j.outbox.goodput.missed(miss{to, left, j})
+		j.outbox.paths.missed(to)
+	}
+}
+
+// acked takes the first ack, even a late one. Votes that were handed to every cell have then got out.
+func (j *ownJob) acked(from *peer.Peer) {
+	o, p := j.outbox, j.parcel
+	j.settle()
+	queueing := o.env.Now() - j.left - from.RTT
+	o.goodput.acked(j, queueing)
+	o.paths.acked(from)
+	o.refusals.acked(j.votes)
+	for _, vote := range j.votes {
+		o.credit.acked(vote)
+		switch c := o.votes[vote]; {
+		case c != nil && p != nil && p.lastHop:
+			o.reachedMember(vote, from)
+		case c == nil || c.parcel != p && p != nil: // it has got out, or has gone to another carrier
+		case p == nil || p.spread:
+			o.release(vote)
+		case !p.swallowed:
+			c.where = withCarrier
+			o.carriers.await(p)
+		}
+	}
+	if p != nil && p.swallowed {
+		j.abandoned()
+	}
+	for _, lost := range o.flights.overtaken(j, queueing) {
+		lost.lost()
+	}
+}
+
+// lost gives the handoff up before its timeout.
+func (j *ownJob) lost() {
+	j.missed(j.to, j.left)
+	j.overtaken = true
+	j.abandoned()
+}
+
+// abandoned has the votes sent again, unless another handoff of them has been acked.
+func (j *ownJob) abandoned() {
+	j.settle()
+	p, votes := j.parcel, j.votes
+	if p != nil && p.lastHop { // such votes are in several parcels at once
+		p, votes = nil, j.outbox.missedMember(p, votes)
+	}
+	votes = j.outbox.left(votes, handedOff, p)
+	for _, vote := range votes {
+		j.outbox.votes[vote].left = j.left
+	}
+	j.outbox.retry(votes)
+}
+
+func (j *ownJob) settle() {
+	j.outbox.unackedBytes -= j.unacked
+	j.unacked = 0
+}
+
+// members returns the peers that can be handed a vote for themselves. A sentry's private peers are among
+// them while no contact is usable, since they may then be all that is left of the network.
+func (o *outbox) members() []*peer.Peer {
+	contacts := o.relay.table.Within(ident.Subtree{})
+	if slices.ContainsFunc(contacts, func(p *peer.Peer) bool { return p.Usable(o.env.Now()) }) {
+		return contacts
+	}
+	return slices.Concat(contacts, o.relay.table.Private())
+}
+
+// hasOtherThan reports whether a live member is left without one peer.
+func (o *outbox) hasOtherThan(one *peer.Peer) bool {
+	return slices.ContainsFunc(o.members(), func(p *peer.Peer) bool { return p != one && p.Usable(o.env.Now()) })
+}
+
+// fit reports whether a peer should be handed own votes. On a congested uplink every path loses them.
+func (o *outbox) fit(p *peer.Peer) bool {
+	return o.paths.sound(p) && o.relay.downlinks.keepsUp(p) || p.Usable(o.env.Now()) && o.goodput.congested()
+}
+
+// awaitMembers takes votes for which there is no peer. They are tried again, unless the node has always been alone.
+func (o *outbox) awaitMembers(votes []*wire.Vote) {
+	if o.silence.everAnswered {
+		o.silence.sent()
+		o.requeue(votes, true) // with no pause it would find no peer again, at the same instant and without end
+		return
+	}
+	for _, vote := range votes {
+		o.release(vote)
+	}
+}
+
+// awaitReturn takes votes that went to the neighbourhood. Where a crew sends them on, their return is the receipt.
+// A member that got them ahead of the crew would have others fetch them from it.
+func (o *outbox) awaitReturn(votes []*wire.Vote) {
+	if o.relay.load.tick() == 0 {
+		o.askForReceipt(votes)
+		return
+	}
+	o.env.After(o.relay.load.pushTime()*3/2, func() {
+		left := o.left(votes, handedOff, nil)
+		if len(left) > 0 {
+			o.askForReceipt(left)
+		}
+	})
+}
+
+// askForReceipt hands one member a second copy of votes that went to the neighbourhood, where nobody acks.
+// Its ack shows that they have left this node, and recovery does the rest.
+func (o *outbox) askForReceipt(votes []*wire.Vote) {
+	member := pick(o.env, o.relay.interest.holders(), nil, pollWeight)
+	if member == nil {
+		o.retry(votes)
+		return
+	}
+	for _, vote := range votes {
+		o.votes[vote].awaited = []*peer.Peer{member}
+	}
+	o.handToMember(member, votes, false)
+}
+
+// handToMembers is how a voter sends where no live peer can relay. Each member that lacks a vote, and has no copy on its way,
+// is handed it with an empty subtree, for the sake of the ack. It returns the bytes that it sent.
+func (o *outbox) handToMembers(votes []*wire.Vote, again bool) (bytes int) {
+	members := o.members()
+	o.credit.copies = len(members)
+	for _, vote := range votes {
+		c := o.votes[vote]
+		c.parcel = nil
+		c.awaited = o.without(c, members)
+	}
+	for _, member := range members {
+		lacking := slices.DeleteFunc(slices.Clone(votes), func(vote *wire.Vote) bool {
+			c := o.votes[vote]
+			return !slices.Contains(c.awaited, member) || c.copies[member].parcel != nil
+		})
+		if len(lacking) > 0 {
+			o.handToMember(member, lacking, again)
+			bytes += wireSize(lacking)
+		}
+	}
+	for _, vote := range votes {
+		if len(o.votes[vote].awaited) == 0 {
+			o.release(vote)
+		}
+	}
+	return bytes
+}
+
+func (o *outbox) handToMember(member *peer.Peer, votes []*wire.Vote, again bool) {
+	p := &parcel{carrier: member, votes: votes, again: again, lastHop: true}
+	for _, vote := range votes {
+		c := o.votes[vote]
+		if c.copies == nil {
+			c.copies = map[*peer.Peer]memberCopy{}
+		}
+		c.copies[member] = memberCopy{c.copies[member].tries + 1, p}
+	}
+	o.hand(p)
+}
+
+// missedMember notes that some votes of a parcel are no longer on their way to its member. It returns those for which that is news.
+func (o *outbox) missedMember(p *parcel, votes []*wire.Vote) (missed []*wire.Vote) {
+	for _, vote := range votes {
+		if c := o.votes[vote]; c != nil && c.copies[p.carrier].parcel == p {
+			c.copies[p.carrier] = memberCopy{tries: c.copies[p.carrier].tries}
+			missed = append(missed, vote)
+		}
+	}
+	return missed
+}
+
+// without returns the members that a vote is still to be sent to. Once some have it, those
+// that are silent or lossy, or never ack, are left to recovery, so that they cannot hold up the voter.
+// While the misses may be the uplink's, that is no reason to leave out a member that is heard: recovery needs the same uplink.
+func (o *outbox) without(c *custody, members []*peer.Peer) []*peer.Peer {
+	now := o.env.Now()
+	shared := o.flights.strained() || o.goodput.sharedAt > max(c.added-Window, 0)
+	return slices.DeleteFunc(slices.Clone(members), func(p *peer.Peer) bool {
+		own, excused := c.copies[p], shared && now-p.Heard < longestSilence
+		hopeless := own.parcel == nil && (own.tries >= memberTries || !o.fit(p) && !excused)
+		return slices.Contains(c.holders, p) || len(c.holders) > 0 && hopeless
+	})
+}
+
+// reachedMember notes a member's ack. A vote has got out when no other's is awaited.
+func (o *outbox) reachedMember(vote *wire.Vote, member *peer.Peer) {
+	c := o.votes[vote]
+	c.holders = append(c.holders, member)
+	c.awaited = slices.DeleteFunc(c.awaited, func(p *peer.Peer) bool { return p == member })
+	if len(c.awaited) == 0 {
+		o.release(vote)
+	}
+}
+
+// gathering reports whether votes are many enough to be gathered, and the network large enough.
+func (r *relay) gathering() bool {
+	return r.load.gatherTick() > 0 && (r.table.Depth() > 0 || r.table.BehindSentries())
+}
+
+// gathers reports whether this node is a gatherer.
+func (r *relay) gathers() bool { return r.gathering() && r.crews.gatherers().includesSelf }
+
+// sendToGatherer hands own votes to a gatherer, and reports whether that is their way. The gatherer is their carrier,
+// and is checked like any other. A try that it does not ack is repeated once. A congested uplink can afford only carriers that it has seen at work.
+func (o *outbox) sendToGatherer(votes []*wire.Vote, again bool) bool {
+	past := o.votes[votes[0]]
+	lost := past.tries == 2 && past.parcel != nil && past.parcel.gathered && !past.parcel.swallowed
+	if again && !lost || !o.relay.gathering() || o.relay.gathers() || o.goodput.congested() {
+		return false
+	}
+	gatherer := pick(o.env, o.relay.crews.gatherers().others, nil, route.Uplink)
+	now := o.env.Now()
+	if gatherer == nil || o.nearness(gatherer, o.recent.value(now)) < 1 {
+		return false
+	}
+	o.gathered.add(now, 1)
+	// A gatherer could send the votes back, through an accomplice or the voter's crew, and to nobody else.
+	audited := o.env.Rand.Float64()*o.gathered.value(now) < auditsPerSecond && !o.relay.load.strained()
+	return o.carriers.sendParcel(&parcel{carrier: gatherer, votes: votes, sent: now, again: again, gathered: true, audited: audited})
+}
+
+// bypassGatherers hands votes that gatherers have failed with to every cell, and reports whether it did.
+// Many relays then have to be mute to stop them.
+func (o *outbox) bypassGatherers(step *route.Step, votes []*wire.Vote) bool {
+	last := o.votes[votes[0]].parcel
+	// Votes that came back may have been passed to this node, which has then handed them to the cells already.
+	if last == nil || !last.gathered || last.echoed || len(step.Cells) == 0 || !o.affords(step, votes) {
+		return false
+	}
+	for _, vote := range votes {
+		o.votes[vote].parcel = nil
+		o.withhold(vote, false)
+	}
+	o.relay.cover(votes, duty{relay: true, own: true})
+	return true
+}

@@ -1,8 +1,10 @@
 package votes
 
 import (
+	"math"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/judge"
@@ -206,15 +208,6 @@ func (in *intake) whenVerified(want *wire.VoteWant, serve func(*wire.VoteWant)) 
 	in.schedule()
 }
 
-// fillTime returns how long the votes for this node alone wait for the largest batch. Each batch finds the caches cold,
-// and wakes a worker and the application. Only in a storm on processors that lag is that worth the delay.
-func (l *load) fillTime() time.Duration {
-	if l.busy < stormRate || !l.neighbourLag.Widespread() {
-		return 0
-	}
-	return min(l.stretch(), 2*maxTick)
-}
-
 // mostOfATick reports whether a queue holds half of a tick's votes, or enough for a batch.
 func (in *intake) mostOfATick(q *queue) bool {
 	votes := len(q.entries)
@@ -373,4 +366,177 @@ func (in *intake) finish() {
 		serve()
 	}
 	in.schedule()
+}
+
+// backgroundStalled reports whether votes are owed the usual priority: a machine that is never idle must not starve them.
+// Every pause ends with a low rate. Where blocks outlast their pause, that would set the votes against them. So there
+// a batch must really have stalled, and blocks must be in time again.
+func (in *intake) backgroundStalled() bool {
+	y := &in.load.yielder
+	return in.load.rate < stormRate && (in.env.Now() >= y.overrunEnds || in.backgroundTook > minResume && !y.blocksSlow())
+}
+
+// startBackground has the signatures of the background batch verified at low priority. All else is left to an
+// ordinary batch: the application's judge may take locks, and is never called from two threads at once.
+func (in *intake) startBackground() {
+	b := &in.background
+	if b.running || len(b.entries) == 0 {
+		return
+	}
+	b.running = true
+	suite, domain := in.suite, in.roll.domain
+	began := in.env.Now()
+	done := func() {
+		in.backgroundTook = in.env.Now() - began
+		in.finishBackground()
+	}
+	in.env.Start(env.Job{Work: env.VerifyBackground, Units: len(b.votes), Done: done, Run: func() {
+		b.verify(suite, domain)
+	}})
+}
+
+// finishBackground queues the genuine votes of the background batch to be judged.
+func (in *intake) finishBackground() {
+	b := &in.background
+	for i, e := range b.entries {
+		if e.stage == unverified {
+			if !b.genuine[i] {
+				in.failed(&e)
+				continue
+			}
+			e.stage = verified
+		}
+		in.queues[toJudge].push(in.env.Now(), e)
+	}
+	b.reset()
+	in.schedule()
+}
+
+// Receiving a vote costs more than verifying and delivering it, so a node that a storm has left behind soon catches up afterwards.
+// A vote that came in time therefore waits for the processor for as long as its copies can be recognised. See journal/votes-backlog.md.
+//
+// Invariant: a vote that is not delivered by the end of the grace is counted as dropped, even if it still waits. So the counts
+// are as prompt as on any node, and a kill takes no more votes uncounted. If it is delivered after all, it counts as regained.
+
+const (
+	// A vote may be queuedGrace past the window when it is verified, and settledGrace when it is delivered. Without that
+	// difference, a node whose backlog is that long would verify each batch in vain.
+	queuedGrace, settledGrace = settledGrace - time.Second, retention - Window - time.Second
+	// Up to maxBacklogged votes wait for this node alone, with up to maxBackloggedBytes of data: 5,000 small ones a second, for all that time.
+	maxBacklogged, maxBackloggedBytes = 96 << 10, 40 << 20
+)
+
+// mayAdd reports whether a vote that has waited can still enter the window.
+func (in *intake) mayAdd(e *entry, wall uint64) bool {
+	if e.stage == unverified {
+		return in.window.open(e.vote, wall, queuedGrace)
+	}
+	return in.window.open(e.vote, wall, settledGrace)
+}
+
+// hasTimeForMore reports whether a vote that is fetched would take no other's place. A node that is behind must be starved:
+// only then does recovery wait until the push has surely failed.
+func (in *intake) hasTimeForMore() bool {
+	return !in.behind() || in.load.starved() && len(in.queues[fetched].entries) <= behindVotes && in.queues[leaf].waited(in.env.Now()) < queuedGrace
+}
+
+// countLosses counts the votes that have not been delivered by the end of the grace.
+func (in *intake) countLosses() {
+	wall := in.window.now()
+	end := before(wall, Window+grace) >> slotBits
+	for which := range rejudge {
+		for i := range in.queues[which].entries {
+			e := &in.queues[which].entries[i]
+			if !e.counted && e.stage <= verified && e.vote.Time>>slotBits < end && in.window.find(e.vote) == nil && !in.window.overdue(e.vote, wall) {
+				in.drop(e, "drop_vote_no_time", wall)
+			}
+		}
+	}
+	in.losses.expire(in.waiting, in.firstQueued())
+}
+
+// firstQueued returns the first slot that has a vote which may yet enter the window, counted or not.
+func (in *intake) firstQueued() uint64 {
+	first, kept := uint64(math.MaxUint64), in.window.oldestKept()
+	note := func(entries []entry) {
+		for i := range entries {
+			if e := &entries[i]; e.stage <= verified {
+				first = min(first, max(e.vote.Time>>slotBits, kept))
+			}
+		}
+	}
+	note(in.batch.entries)
+	note(in.background.entries)
+	for which := range rejudge {
+		note(in.queues[which].entries)
+	}
+	return first
+}
+
+// drop counts an entry's vote as dropped, unless it has been.
+func (in *intake) drop(e *entry, cause env.Counter, wall uint64) {
+	if !e.counted {
+		e.counted = true
+		in.losses.onDropped(e.vote, cause, wall)
+	}
+}
+
+const (
+	// Votes are allocated slabVotes at a time, and their data slabBytes at a time.
+	// Larger slabs save no time, and keep more votes that have expired.
+	slabVotes, slabBytes = 128, 16 << 10
+	// maxDebt is room for a few batches of votes that wait to be verified.
+	maxDebt = 1 << 20
+	// Each byte of a genuine vote makes up for one part in keptPerWasted of a byte that was wasted.
+	// Fewer parts end the single allocations sooner after a flood, and let forgeries take more memory.
+	keptPerWasted = 4
+)
+
+// memory gives the votes that come off the wire a place, with no allocation for each.
+//
+// A slab lasts as long as any of its votes, so the forgeries and repeats in it stay in memory too. They are
+// counted as a debt that only genuine votes pay off, and beyond maxDebt each vote is allocated singly. So over
+// any period slabs waste at most maxDebt, and one part in keptPerWasted of the genuine votes' size.
+//
+// Slabs are never used again, so the uplink and the application's readers may hold a vote as long as they like.
+type memory struct {
+	// votes and data are the rest of the present slabs.
+	votes []wire.Vote
+	data  []byte
+	// debt is the bytes in slabs that have not proved to be genuine votes, less what has been paid off.
+	debt int
+}
+
+func footprint(vote *wire.Vote) int { return int(unsafe.Sizeof(*vote)) + len(vote.Data) }
+
+// place returns a lasting copy of a vote, and whether that is in a slab.
+func (m *memory) place(vote *wire.Vote) (copied *wire.Vote, inSlab bool) {
+	if m.debt > maxDebt {
+		single := *vote
+		single.Data = slices.Clone(vote.Data)
+		return &single, false
+	}
+	m.debt += footprint(vote)
+	size := len(vote.Data)
+	if len(m.votes) == 0 {
+		m.votes = make([]wire.Vote, slabVotes)
+	}
+	if len(m.data) < size {
+		m.data = make([]byte, slabBytes)
+	}
+	copied = &m.votes[0]
+	*copied = *vote
+	copied.Data = m.data[:size:size]
+	copy(copied.Data, vote.Data)
+	m.votes, m.data = m.votes[1:], m.data[size:]
+	return copied, true
+}
+
+// kept notes that an entry's vote has entered the window.
+func (m *memory) kept(e *entry) {
+	paid := footprint(e.vote) / keptPerWasted
+	if e.inSlab {
+		paid += footprint(e.vote)
+	}
+	m.debt = max(0, m.debt-paid)
 }

@@ -3,10 +3,13 @@ package votes
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 	"sort"
+	"time"
 
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -262,4 +265,175 @@ func (s *sheet) noteRead(digest uint32) {
 		copy(s.read[1:], s.read[:])
 		s.read[0] = digest
 	}
+}
+
+const (
+	// periodBits makes a period 32 slots long: about 4.2 s.
+	periodBits   = 5
+	periodLength = time.Microsecond << (periodBits + slotBits)
+	// A tally has up to pagePeriods of the past, about 4.5 minutes. More finds old losses sooner, for up to 3 bytes each.
+	pagePeriods = 64
+	// A page fits in a datagram beside slotsBesidePage slots. A longer tally has as few periods as a poll.
+	slotsBesidePage = 96
+	// A poll has the latest pollPeriods, so that the counts of a node which nobody polls spread too.
+	pollPeriods = 4
+	// keptPeriods is about 19 hours, and takes under 1 MB. Votes that a node has missed before that are not counted.
+	keptPeriods = 1 << 14
+)
+
+// past counts votes by period, for long after they are forgotten. A node that was paused or cut off compares
+// its past with its peers', and so learns how many votes it has missed. The zero value is empty.
+type past struct {
+	counts map[uint64]uint32 // by period, without the empty ones
+}
+
+func periodOf(slot uint64) uint64 { return slot >> periodBits }
+
+func lastSlotOf(period uint64) uint64 { return (period+1)<<periodBits - 1 }
+
+// timeOfPeriod returns the first vote time of a period.
+func timeOfPeriod(period uint64) uint64 { return period << (periodBits + slotBits) }
+
+// add counts votes of a period.
+func (p *past) add(period uint64, votes int) {
+	if votes <= 0 {
+		return
+	}
+	if p.counts == nil {
+		p.counts = map[uint64]uint32{}
+	}
+	p.counts[period] = uint32(min(uint64(p.counts[period])+uint64(votes), math.MaxUint32))
+	if len(p.counts) > keptPeriods+pagePeriods {
+		maps.DeleteFunc(p.counts, func(other uint64, _ uint32) bool {
+			return other > period+1 || other+keptPeriods < period
+		})
+	}
+}
+
+// drawPage returns some of the periods from first up to, but without, end. Half of the time they are
+// the latest, and else they are drawn at random, so that a peer sees them all in the end.
+func drawPage(e *env.Env, first, end uint64) (from, to uint64) {
+	if first >= end {
+		return 0, 0
+	}
+	older := (end - first - 1) / pagePeriods // pages before the latest
+	if older > 0 && e.Rand.IntN(2) == 0 {
+		end -= (1 + e.Rand.Uint64N(older)) * pagePeriods
+	}
+	return end - min(end-first, pagePeriods), end
+}
+
+// periods returns the range of the periods that have ended, with their grace, while the node has taken every vote.
+func (w *window) periods() (first, end uint64) {
+	end = periodOf(before(w.now(), Window+grace) >> slotBits)
+	if w.narrow() {
+		return end, end
+	}
+	return max(periodOf(w.heldStart()>>slotBits), end-min(end, keptPeriods)), end
+}
+
+// firstKnown returns the period from which on the node has counts, its own or its peers'.
+func (w *window) firstKnown() uint64 {
+	first, end := w.periods()
+	return max(first-min(first, w.heardBefore), end-min(end, keptPeriods))
+}
+
+// hear notes a peer's counts of the past, those from before this node's start too: its own peers may have missed that time with it.
+func (w *window) hear(tally *wire.VoteTally) {
+	first, end := w.periods()
+	from, to := tally.FirstPeriod-uint64(tally.Quiet), tally.FirstPeriod+uint64(len(tally.Periods))
+	if known := w.firstKnown(); from < known && known <= min(to, end) {
+		w.heardBefore = first - from
+	}
+	for i, theirs := range tally.Periods {
+		if period := tally.FirstPeriod + uint64(i); period < end && end-period <= keptPeriods {
+			w.heard.add(period, w.credible(theirs)-int(w.heard.counts[period]))
+		}
+	}
+}
+
+// credible bounds what a peer can make the node count for one period.
+func (w *window) credible(votes uint32) int {
+	return int(min(uint64(votes), uint64(w.most)*micros(periodLength)/micros(time.Second)))
+}
+
+// recentPeriods is how far back the periods of a usual poll reach, if its sender's clock is up to a Window behind.
+const recentPeriods = pollPeriods + 2
+
+// recalls reports whether a tally is a poll that shows a period out of turn: one with votes that did not get out, or one beside it.
+// Its sender was cut off then or did not run, so it does not vouch for the period.
+func (w *window) recalls(tally *wire.VoteTally, period uint64) bool {
+	return tally.Poll && !w.recent(period)
+}
+
+// recent reports whether usual polls may still show a period.
+func (w *window) recent(period uint64) bool {
+	_, end := w.periods()
+	return period >= end-min(end, recentPeriods)
+}
+
+// forwarded is the censuses of periods before the node's start that peers' polls have recalled. The node recalls them in its own polls,
+// so a voter's count passes through any number of nodes that have restarted since. The zero value is empty.
+//
+// Invariant: they are kept apart from the node's own census, and add nothing to its losses.
+type forwarded struct {
+	censuses map[uint64]*census // by period, each with one sheet
+	// order is the periods in the order in which they were begun. There are at most pagePeriods.
+	order []uint64
+}
+
+// sheet returns a period's sheet, which is empty if there is none.
+func (f *forwarded) sheet(period uint64) *sheet {
+	if c := f.censuses[period]; c != nil {
+		return c.sheet(period)
+	}
+	return &sheet{}
+}
+
+// begin returns a period's census. A new one takes the place of the oldest, and starts from the node's own counts.
+func (f *forwarded) begin(period uint64, own *census) *census {
+	if c := f.censuses[period]; c != nil {
+		return c
+	}
+	if f.censuses == nil {
+		f.censuses = map[uint64]*census{}
+	}
+	if len(f.order) == pagePeriods {
+		delete(f.censuses, f.order[0])
+		f.order = f.order[1:]
+	}
+	c := new(census)
+	f.censuses[period], f.order = c, append(f.order, period)
+	if s := own.sheets[period]; s != nil {
+		for _, r := range s.rows {
+			c.merge(c.sheet(period), wire.VoterCount{Voter: r.voter, Count: r.cast})
+		}
+	}
+	return c
+}
+
+// keep forgets the periods for which wanted is false.
+func (f *forwarded) keep(wanted func(period uint64) bool) {
+	f.order = slices.DeleteFunc(f.order, func(period uint64) bool { return !wanted(period) })
+	maps.DeleteFunc(f.censuses, func(period uint64, _ *census) bool { return !wanted(period) })
+}
+
+// show puts up to pollPeriods in a poll, from one on. It stops at an empty one, which a peer would take for a time without votes.
+func (f *forwarded) show(poll *wire.VoteTally, first uint64) {
+	poll.FirstPeriod, poll.Periods, poll.Digests = first, nil, nil
+	for period := first; period < first+pollPeriods && f.sheet(period).digest != 0; period++ {
+		s, votes := f.sheet(period), uint64(0)
+		for _, r := range s.rows {
+			votes += uint64(r.cast)
+		}
+		poll.Periods, poll.Digests = append(poll.Periods, uint32(min(votes, math.MaxUint32))), append(poll.Digests, s.digest)
+	}
+}
+
+// censusOf returns the census from which peers are told of a period.
+func (w *window) censusOf(period uint64) *census {
+	if c := w.forwarded.censuses[period]; c != nil {
+		return c
+	}
+	return &w.census
 }

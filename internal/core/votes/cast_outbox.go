@@ -187,10 +187,15 @@ func (o *outbox) tallied(vote *wire.Vote) bool {
 
 // expire gives up the votes that have been in the outbox for a whole window, wherever they are on their way.
 func (o *outbox) expire() {
+	var over []*wire.Vote
 	for vote, c := range o.votes {
 		if o.env.Now()-c.added >= Window {
-			o.giveUp(vote)
+			over = append(over, vote)
 		}
+	}
+	slices.SortFunc(over, byTime) // peers are served them in this order
+	for _, vote := range over {
+		o.giveUp(vote)
 	}
 	if len(o.votes) > 0 {
 		o.expiry.Reset(expiryPoll)

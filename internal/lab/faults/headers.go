@@ -29,8 +29,19 @@ func (t *Trial) AddHeaderSwitches() {
 }
 
 // AddWideBlocks gives up to three of a trial's blocks from an eighth of the largest size to all of it.
+// It raises the links to those of a wide chain, since one copy takes a home's 20 Mbit/s longer than a block may be late.
 func (t *Trial) AddWideBlocks() {
 	d := drawing{t, rand.New(plan.Source(t.Plan.Seed, "wide blocks"))}
+	const leastUp, leastDown = 200, 1000
+	for i := range t.Plan.Classes {
+		class := &t.Plan.Classes[i]
+		class.UpMbit, class.DownMbit = max(class.UpMbit, leastUp), max(class.DownMbit, leastDown)
+	}
+	for i := range t.Plan.Nodes {
+		if n := &t.Plan.Nodes[i]; n.UpMbit > 0 {
+			n.UpMbit, n.DownMbit = max(n.UpMbit, leastUp), max(n.DownMbit, leastDown)
+		}
+	}
 	for range 1 + d.IntN(3) {
 		chosen := d.slotAfter(d.between(0, storm))
 		slot := &t.Plan.Slots[slices.Index(t.Plan.Slots, chosen)]

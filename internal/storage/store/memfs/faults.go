@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/larkcast/larkcast/internal/storage/state"
 )
@@ -88,19 +89,19 @@ func (d *FS) FailSyncs(n int) {
 }
 
 // Rot inverts one bit, drawn evenly from all files that hold data, on this disk alone.
-// It returns the file's name, which is empty if the disk is.
+// It returns the file's name, which is empty if the disk is. A segment that has never been synced holds no data yet.
 func (d *FS) Rot(r *rand.Rand) (name string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	used := d.used()
-	if zeros := d.names[state.ReserveFile]; zeros != nil {
-		used -= zeros.data.size()
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(d.names)), func(name string) bool {
+		return name == state.ReserveFile || strings.HasSuffix(name, ".seg") && d.names[name].synced.size() == 0
+	})
+	var used int64
+	for _, name := range names {
+		used += d.names[name].data.size()
 	}
 	offset := r.Int64N(max(1, used))
-	for _, name := range slices.Sorted(maps.Keys(d.names)) {
-		if name == state.ReserveFile {
-			continue
-		}
+	for _, name := range names {
 		node := d.names[name]
 		if offset < node.data.size() {
 			node.flip(offset, 1<<r.IntN(8))

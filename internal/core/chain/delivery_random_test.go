@@ -13,6 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -38,9 +39,11 @@ const (
 // No node is spared any fault, but none destroys the last copy of a confirmed block.
 type deliveryRun struct {
 	*world
-	rand  *rand.Rand
-	key   ident.Key
-	sites [deliveryNodes]site
+	rand *rand.Rand
+	// switches draws the changes of the header version, or is nil.
+	switches *rand.Rand
+	key      ident.Key
+	sites    [deliveryNodes]site
 	publications
 	absence
 	subscribers []*subscriber
@@ -73,10 +76,32 @@ func TestDeliveryThroughRandomFaults(t *testing.T) {
 	}
 }
 
-func runDelivery(t *testing.T, seed uint64) {
+// TestDeliveryThroughHeaderSwitches has the same schedules, in which the network file turns header version 3 on and off.
+func TestDeliveryThroughHeaderSwitches(t *testing.T) {
+	t.Parallel()
+	for seed := *firstDeliverySchedule; seed < *firstDeliverySchedule+*deliverySchedules; seed++ {
+		runDeliveryWith(t, seed, rand.New(rand.NewPCG(seed, 4)))
+	}
+}
+
+// switchHeaders now and then edits the network file, mostly to version 3. A node that does not reload it does so later, or at its next start.
+func (r *deliveryRun) switchHeaders() {
+	if r.switches == nil || r.switches.IntN(4) > 0 {
+		return
+	}
+	version := []block.Version{block.V2, block.V3, block.V3}[r.switches.IntN(3)]
+	reloading := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return n.Paused || r.switches.IntN(4) == 0 })
+	r.note("the network file has version 3: %v", version == block.V3)
+	r.setNetwork(reloading, func(to *network.Network) { to.HeaderVersion = version })
+}
+
+func runDelivery(t *testing.T, seed uint64) { runDeliveryWith(t, seed, nil) }
+
+func runDeliveryWith(t *testing.T, seed uint64, switches *rand.Rand) {
 	t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 		t.Parallel()
 		r := newDeliveryRun(t, seed)
+		r.switches = switches
 		r.suffer(20 + r.rand.IntN(30))
 		r.leaveAbsentees()
 		r.outlastRetention()
@@ -150,6 +175,7 @@ func (r *deliveryRun) pass(d time.Duration) {
 // suffer takes some steps, each a client's or a fault's. Faults overlap, since most last until a later step ends them.
 func (r *deliveryRun) suffer(steps int) {
 	for range steps {
+		r.switchHeaders()
 		if r.oneIn(2) {
 			r.publishStep()
 		} else {

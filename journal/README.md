@@ -77,6 +77,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [positions](positions.md) | handing over every version: branch ends, anchors, and a node that stays below its reader |
 | [claims](claims.md) | what a position counts as taken after a gap, and if an earlier release gave it |
 | [old-positions](old-positions.md) | repeating the blocks below an old position only after a fork |
+| [header-version-3](header-version-3.md) | the new header, why a longer lineage alone ends no lookalike, salted positions, and the switch on real nodes |
 | [trusted-nodes](trusted-nodes.md) | sessions that strangers cannot displace, answers that a sentry cannot invent, and confirmations by them |
 | [outlines](outlines.md) | judging a position without walking the history |
 | [consumers](consumers.md) | what a consumer keeps, which positions to trust, and room for the block in a hole |

@@ -187,8 +187,8 @@ func (n *Node) upgradeNotes() []Note {
 	}
 	var older []netip.AddrPort
 	for _, s := range n.Core.Overlay.Sessions() {
-		if !s.Peer.Abilities.Has(wire.WideBlocks) {
-			older = append(older, s.Peer.Addr)
+		if !s.Abilities.Has(wire.WideBlocks) {
+			older = append(older, s.Addr)
 		}
 	}
 	if len(older) == 0 {

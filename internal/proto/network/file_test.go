@@ -1,12 +1,14 @@
 package network
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"reflect"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
@@ -146,5 +148,24 @@ func TestARetiredKeyTakesNoLongerForThoseBeforeIt(t *testing.T) {
 	}
 	if first, late := fastest(0), fastest(1_000_000); late > 10*first {
 		t.Errorf("the first entry takes %v, and one after a million others %v", first, late)
+	}
+}
+
+// Earlier releases refuse a file with either key.
+func TestWideBlocksAreWrittenOnlyIfTheyAreTurnedOn(t *testing.T) {
+	plain := New("test", DefaultBeta, []ident.Key{ident.KeyOf(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))}, nil)
+	text, err := plain.Text()
+	if err != nil || bytes.Contains(text, []byte("header_version")) || bytes.Contains(text, []byte("max_block_bytes")) {
+		t.Fatalf("the default file is %s, %v", text, err)
+	}
+	n, err := Parse(append([]byte("header_version = 3\nmax_block_bytes = 33554432\n"), text...))
+	if err != nil || n.HeaderVersion != block.V3 || n.MaxBlockBytes != block.MaxSize {
+		t.Fatalf("it reads as %+v, %v", n, err)
+	}
+	for _, line := range []string{"header_version = 1", "header_version = 4", "max_block_bytes = 0", "max_block_bytes = 33554433"} {
+		key, _, _ := strings.Cut(line, " ")
+		if _, err := Parse(append([]byte(line+"\n"), text...)); err == nil || !strings.HasPrefix(err.Error(), key+" is") {
+			t.Errorf("%s gives %v", line, err)
+		}
 	}
 }

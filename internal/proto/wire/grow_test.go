@@ -193,3 +193,20 @@ func TestAbilitiesSayWhatANodeUnderstands(t *testing.T) {
 		t.Errorf("they take %d bytes, and one fewer gives %v", len(encoded), err)
 	}
 }
+
+func TestHeadersOfVersion3TravelAsManyAsFit(t *testing.T) {
+	longest := block.Header{
+		Version: block.V3, Seq: 1<<64 - 1, Size: 1, Beta: 1, Label: strings.Repeat("x", block.MaxLabel),
+		Parent: 1, ParentTail: block.Digest{2, 15: 3}, Replaces: true, Revision: 1<<31 + 4,
+	}
+	entries := slices.Repeat([]wire.Entry{{Header: longest}}, 4)
+	tailed := &wire.SavedEnds{Ends: []wire.SavedEnd{{Print: 1}, {Print: 2, Beside: 3, Lineage: 4, Tail: block.Digest{5}}}}
+	for _, m := range []wire.Message{&wire.Headers{Entries: entries[:wire.EntriesThatFit(entries)]}, tailed} {
+		if got := unpack(t, wire.Append(nil, m)); len(got.Messages) != 1 || !reflect.DeepEqual(got.Messages[0], m) {
+			t.Errorf("%+v comes back as %+v", m, got)
+		}
+	}
+	if n := wire.EntriesThatFit(entries); n != 3 {
+		t.Errorf("%d of the longest fit", n)
+	}
+}

@@ -85,7 +85,22 @@ One byte over 16 or 32 MiB was refused in 0.05 to 0.19 s. `publish --stream` say
 
 ## Random schedules
 
-SCHEDULES
+| schedules | run | failed |
+| --- | --- | --- |
+| `-headers`, from 9000 | 100, and 200 on a later commit | 9017x in the first, and 9112x in the second |
+| `-headers -wide`, from 9500, on the usual links | 30 | 4 |
+| the same, with links of at least 200 Mbit/s up and 1,000 down | 30 | 0 |
+| `DeliveryThroughHeaderSwitches` | 40 | 0 |
+| `RandomTrees` in version 3 and in both, with a salt for each node | 60 of each shape | 0 |
+
+9112 is as late without the switch, behind disks that take 0.29 s for a sync. In 9017x a confirmation took 10.06 s after 74 lost blocks were replaced. It passes without the switch, and passed with it on the later commit.
+Its time went into the search for a replaced predecessor, as in [other such seeds](bugs/untraced-fresh-schedules.md). That it has nothing to do with the header was not proved.
+
+Three of the four wide failures were late blocks, at 11 to 18 s. One copy of 32 MiB takes a 20 Mbit/s uplink 13 s, and the checker allows 10 whatever the size. So those schedules now get the links that a wide chain needs.
+Two of them were catch-ups after a partition, and how far they were above the links' limit was not worked out.
+
+The fourth looked like a loss: many nodes found a saved block damaged. The simulated bit rot had hit the file into which it was being written, a second before its save, and the checker knows only of rot in saved blocks.
+The nodes found the damage and fetched the block again. Rot now passes over a segment that was never synced.
 
 ## What is left
 

@@ -104,6 +104,7 @@ The nodes found the damage and fetched the block again. Rot now passes over a se
 
 ## What is left
 
-- A key that signs version 2 after the switch can still give two histories one lineage, for 2^32 hashes. Only a release that refuses new headers of version 2 can end that.
+- A key that signs version 2 after the switch can still give two histories one lineage, for 2^32 hashes. A search with distinguished points found such a pair in 2.4 billion tries, five minutes of four cores.
+  A reader gets both blocks in version 3, and misses one in version 2. Only a release that refuses new headers of version 2 can end that.
 - Datagrams name a header by 64 bits, and `[[retired]]` a lineage. To match somebody else's takes 2^64 hashes.
 - A position keeps its salt for good, so a key that has seen one can aim at that reader.

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"math"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -12,6 +13,8 @@ const (
 	// hundreds of peers, hence the limit. A rise does not wait for it: peers withhold what a claim has no room for.
 	materialChange                    = 1.4
 	revisionsPerSecond, revisionBurst = 1.0 / 15, 4
+	// A new rate waits so long for a datagram to a neighbour, and to another peer. One that hands the node work has it with the ack.
+	nearNews, farNews = 2 * time.Second, 30 * time.Second
 )
 
 // claims is what this node says of itself.
@@ -48,17 +51,21 @@ func flagIf(set bool, flag wire.ClaimFlags) wire.ClaimFlags {
 }
 
 // tellKeepers sends the claims soon to the peers that have this node in their tables.
-func (o *Overlay) tellKeepers() {
+// Neighbours have them within near, and the others within far.
+func (o *Overlay) tellKeepers(near, far time.Duration) {
 	for _, c := range o.roster.items {
-		if c.flags.Has(wire.Keep) || !c.introduced {
-			o.live.pingSoon(c)
+		switch {
+		case !c.introduced || c.flags.Has(wire.Keep) && o.self.Shared(c.ID) >= o.table.depth:
+			o.live.tellWithin(c, near)
+		case c.flags.Has(wire.Keep):
+			o.live.tellWithin(c, far)
 		}
 	}
 }
 
 func (o *Overlay) tellEverybody() {
 	for _, c := range o.roster.items {
-		o.live.pingSoon(c)
+		o.live.tellWithin(c, 0)
 	}
 	o.replan()
 }
@@ -70,6 +77,8 @@ func (o *Overlay) TellRates() {
 	for _, c := range o.roster.items {
 		if c.ping.waiting && c.ping.outdated { // its retry may be seconds away
 			o.live.stopWaiting(c)
+		} else if c.ping.newsBy != 0 {
+			o.live.pingSoon(c)
 		}
 	}
 }
@@ -84,8 +93,12 @@ func (o *Overlay) reviseRates() {
 		up, down = max(up, told.UpKbit), max(down, told.DownKbit)
 	}
 	if changed() {
+		near := nearNews
+		if differs(down, told.DownKbit) { // neighbours pace their pushes by it
+			near = 0
+		}
 		told.UpKbit, told.DownKbit = up, down
-		o.tellKeepers()
+		o.tellKeepers(near, farNews)
 		o.replan()
 	}
 }
@@ -95,7 +108,7 @@ func (o *Overlay) reviseNeighbourhoodClaims() {
 	if depth := uint8(o.table.depth); depth != o.claims.Depth {
 		o.claims.Depth = depth
 		if o.join.settled {
-			o.tellKeepers()
+			o.tellKeepers(0, 0)
 		}
 	}
 	if digest != o.claims.Digest && o.reach.dialable() && o.join.settled {
@@ -124,9 +137,7 @@ func (o *Overlay) believe(c *contact, told wire.Claims) {
 			c.past = wire.WasUnreachable
 		}
 	}
-	if c.UpKbit != told.UpKbit {
-		c.speed = speed(told.UpKbit)
-	}
+	c.uplink.note(told.UpKbit)
 	c.Claim(o.env.Now(), told.UpKbit, &o.cells.classes)
 	c.DownKbit, c.Depth, c.Reachable = told.DownKbit, depth, reachable
 	if told.Flags.Has(wire.Twin) {

@@ -58,7 +58,8 @@ type contact struct {
 	advertised     advertisement
 	subnet         session.Subnet
 	place          place
-	speed, luck    float32 // see score.go
+	uplink         peakRate
+	luck           float32 // see score.go
 	serial         uint64  // how many sessions were opened before it
 	opened         env.Time
 	kept           env.Time // when either end was last seen to keep it
@@ -116,7 +117,7 @@ func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) 
 		return nil
 	}
 	now := h.env.Now()
-	c := &contact{subnet: subnet, luck: luck(h.cells.salt, id.Top()), speed: speed(0), opened: now, kept: now, used: now, sent: now}
+	c := &contact{subnet: subnet, luck: luck(h.cells.salt, id.Top()), opened: now, kept: now, used: now, sent: now}
 	c.Peer.Session, c.NeighbourLag, c.Budget = c, h.neighbourLag, h.budget
 	if earlier != nil && earlier.Addr == addr && contactOf(&earlier.Peer).introduced {
 		c.past = flagIf(earlier.Reachable, wire.WasReachable) | flagIf(!earlier.Reachable, wire.WasUnreachable)

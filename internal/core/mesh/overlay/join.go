@@ -161,7 +161,7 @@ func (o *Overlay) settle() {
 		j.settled = o.onlySeed() && (len(o.dialer.lost) == 0 || now-j.started >= settleWithin)
 	}
 	if j.settled {
-		o.tellKeepers()
+		o.tellKeepers(0, 0)
 		o.replan()
 	}
 }

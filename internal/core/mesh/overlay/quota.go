@@ -3,9 +3,6 @@ package overlay
 import (
 	"math"
 	"time"
-
-	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/core/mesh/route"
 )
 
 // This file decides how many contacts a cell has. One is enough to cover it, and most nodes never hand it anything.
@@ -25,11 +22,14 @@ const (
 	meanPlaces = 100
 	// A cell that was lately handed fullUse pieces of work is full. A quarter of that earns it half.
 	fullUse = 600
-	// useHalfLife is how fast the work that a cell was handed is forgotten. Less costs an occasional delegate more handshakes.
-	useHalfLife = time.Minute
+	// halfLife is how fast work and claims are forgotten. Less costs an occasional delegate more handshakes.
+	halfLife = time.Minute
 	// keptPlaces is how many times its due a cell may keep, so that it does not shake hands at each small change.
 	keptPlaces = 1.5
 )
+
+// tickFade is what a tick leaves of them.
+var tickFade = math.Exp2(-tickPeriod.Seconds() / halfLife.Seconds())
 
 func (c *cell) fullQuota() int {
 	if c.whole {
@@ -40,7 +40,7 @@ func (c *cell) fullQuota() int {
 
 func (cs *cells) quota(c *cell) int {
 	quota := c.fullQuota()
-	if !cs.reach.reachable() || cs.host.claimedUpKbit() < slowKbit {
+	if !cs.reach.reachable() || max(uint32(cs.uplink), cs.host.claimedUpKbit()) < slowKbit {
 		quota /= 2
 	}
 	if !cs.reach.reachable() {
@@ -51,14 +51,17 @@ func (cs *cells) quota(c *cell) int {
 
 // reviseQuotas has each cell's places follow the work. It is called once a tick.
 func (cs *cells) reviseQuotas() {
+	cs.uplink.fade(cs.host.claimedUpKbit())
+	for _, c := range cs.roster.items {
+		c.uplink.fade(c.UpKbit)
+	}
 	full := 0
 	for _, c := range cs.all {
 		full += c.fullQuota()
 	}
 	expected := meanPlaces * cs.relativeUplink() / float64(full) // as a share of each cell's full quota
-	fade := math.Exp2(-tickPeriod.Seconds() / useHalfLife.Seconds())
 	for _, c := range cs.all {
-		c.use *= fade
+		c.use *= tickFade
 		for _, member := range cs.roster.within(c.tree) {
 			c.use += float64(member.Handed)
 			member.Handed = 0
@@ -78,11 +81,11 @@ func (cs *cells) relativeUplink() float64 {
 	if !cs.reach.reachable() {
 		return 0
 	}
-	own := route.Uplink(&peer.Peer{UpKbit: cs.host.claimedUpKbit()})
+	own := cs.uplink.bytes()
 	sum, count := own, 1.0
 	for _, p := range cs.table.within(cs.self.Subtree(cs.table.wide)) {
 		if p.Reachable {
-			sum, count = sum+route.Uplink(p)*p.Score(cs.env.Now()), count+1
+			sum, count = sum+contactOf(p).uplink.bytes()*p.Score(cs.env.Now()), count+1
 		}
 	}
 	return own * count / sum

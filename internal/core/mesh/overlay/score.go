@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/route"
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -26,6 +27,21 @@ const (
 	// crowdedWeight has a crowded node named less often.
 	crowdedWeight = 0.1
 )
+
+// peakRate is the highest uplink that a node has lately claimed, in kbit/s. The table goes by it. Claims fall whenever
+// links are full, and choosing other contacts then would fill them further.
+type peakRate float32
+
+func (r *peakRate) note(kbit uint32) { *r = max(*r, peakRate(min(kbit, fastestKbit))) }
+
+// fade lets a tick pass, in which the claim was kbit.
+func (r *peakRate) fade(kbit uint32) {
+	*r *= peakRate(tickFade)
+	r.note(kbit)
+}
+
+// bytes returns the rate in bytes a second, as the router would take it.
+func (r peakRate) bytes() float64 { return route.Uplink(&peer.Peer{UpKbit: uint32(r)}) }
 
 func speed(upKbit uint32) float32 {
 	return float32(math.Pow(float64(min(max(upKbit, slowestKbit), fastestKbit)), speedBias))
@@ -69,7 +85,7 @@ func (c *contact) option(now env.Time) option {
 	if c.chosen {
 		favour *= incumbency
 	}
-	p := option{contact: c, subnet: c.subnet, standing: sound, favour: float32(favour), speed: c.speed, luck: c.luck, rtt: c.RTT}
+	p := option{contact: c, subnet: c.subnet, standing: sound, favour: float32(favour), speed: speed(uint32(c.uplink)), luck: c.luck, rtt: c.RTT}
 	switch {
 	case !c.fit(now):
 		p.standing = unfit

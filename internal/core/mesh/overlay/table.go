@@ -72,7 +72,7 @@ func (o *Overlay) plan() {
 			o.setChosen(c, c.picked)
 		}
 		if c.chosen && !c.toldKeep {
-			o.live.pingSoon(c)
+			o.live.tellWithin(c, 0)
 		}
 	}
 	o.reviseNeighbourhoodClaims()

@@ -36,7 +36,9 @@ type queueing struct {
 	claimed time.Duration
 	seen    env.Time // when that was last set
 	// shown is when a stamp last showed a queue.
-	shown     env.Time
+	shown env.Time
+	// felt is when a poll last did.
+	felt      env.Time
 	probes    []probe // oldest first, one for each peer
 	confirmed bool
 	nextCheck env.Time
@@ -59,6 +61,16 @@ func (c *NeighbourLag) QueueDelay() time.Duration {
 		return 0
 	}
 	return c.claimedQueue()
+}
+
+// Queued is how long a message that is under way may have stood in so many queues. The delay is remembered for the next block,
+// but once no stamp or poll has met a queue for that long, whatever stood in them has come out.
+func (c *NeighbourLag) Queued(queues int) time.Duration {
+	wait := time.Duration(queues) * c.QueueDelay()
+	if wait == 0 || c.env.Now()-max(c.queueing.shown, c.queueing.felt) > wait {
+		return 0
+	}
+	return wait
 }
 
 func (c *NeighbourLag) claimedQueue() time.Duration {
@@ -132,7 +144,7 @@ func (c *NeighbourLag) noteRequest(to *Peer, sent env.Time, late bool) {
 func (c *NeighbourLag) ObservePoll(answered bool) {
 	q := &c.queueing
 	if q.unanswered -= q.unanswered / jamSamples; !answered {
-		q.unanswered += 1.0 / jamSamples
+		q.unanswered, q.felt = q.unanswered+1.0/jamSamples, c.env.Now()
 	}
 	if delay := c.QueueDelay(); delay >= jammedQueue || delay > 0 && q.unanswered > jammedLoss {
 		q.jammedUntil = c.env.Now() + jamTerm
@@ -146,6 +158,9 @@ func (c *NeighbourLag) ObserveAnswer(from *Peer, took time.Duration) {
 	q, now := &c.queueing, c.env.Now()
 	if q.slow -= q.slow / jamSamples; took > from.RTT+2*(jammedQueue+from.SchedDelay()) {
 		q.slow += 1.0 / jamSamples
+	}
+	if took > from.RTT+c.QueueDelay()/2 {
+		q.felt = now
 	}
 	if q.confirmed && now-q.shown < queueMemory && q.slow > jammedLoss/2 {
 		q.jammedUntil = now + jamTerm

@@ -66,3 +66,20 @@ func TestSlowAnswersShowAJamThatStampsDoNot(t *testing.T) {
 		t.Error("the verdict does not follow the answers")
 	}
 }
+
+func TestNothingStandsInQueuesThatHaveLongBeenEmpty(t *testing.T) {
+	clock := envtest.NewClock(time.Hour)
+	p := telling(clock, make([]time.Duration, 40)...)[0]
+	lag := p.NeighbourLag
+	lag.Ping = func(*Peer) {}
+	lag.ObserveQueue(maxQueueDelay)
+	for _, took := range []time.Duration{p.RTT + maxQueueDelay, p.RTT} {
+		for range 4 {
+			clock.Run(time.Second)
+			lag.ObserveAnswer(p, took)
+		}
+		if queued := lag.Queued(5); (queued > 0) != (took > p.RTT) || lag.QueueDelay() != maxQueueDelay {
+			t.Errorf("with answers after %v, a message may have stood for %v, and the delay is %v", took, queued, lag.QueueDelay())
+		}
+	}
+}

@@ -128,3 +128,23 @@ func TestManyDeadContactsGetFewPingsEach(t *testing.T) {
 		}
 	}
 }
+
+func TestRoutinePingsLeaveWithOtherDatagrams(t *testing.T) {
+	n := settledNet(t, 10)
+	n.Loss = 0
+	n.run(time.Minute)
+	node, carried := n.firstNode(false), 0
+	node.pings = 0
+	for range 100 {
+		before := node.pings
+		for _, p := range node.table.items {
+			node.carry(p)
+		}
+		carried += node.pings - before
+		node.flush()
+		n.run(time.Second)
+	}
+	if carried < 4*len(node.table.items) || carried > 8*len(node.table.items) || node.pings > carried {
+		t.Errorf("%d of %d pings were piggybacked, for %d contacts", carried, node.pings, len(node.table.items))
+	}
+}

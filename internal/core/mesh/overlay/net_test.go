@@ -63,6 +63,8 @@ type testNode struct {
 	queue      []func() (wire.Datagram, bool)
 	packets    int
 	keepalives int
+	pings      int
+	waiting    map[*peer.Peer][]func() wire.Message // to be piggybacked
 	bytes      int
 }
 
@@ -151,18 +153,31 @@ func (node *testNode) resume() {
 func (node *testNode) Send(to *peer.Peer, _ wire.Class, m wire.Message) bool {
 	if m.Type() == wire.TypeKeepalive {
 		node.keepalives++
+	} else if m.Type() == wire.TypePing {
+		node.pings++
 	}
 	node.queue = append(node.queue, func() (wire.Datagram, bool) { return node.Seal(to, m, nil) })
 	return true
 }
 
-// Piggyback always waits its time out: the overlay's tests have no other traffic.
+// Piggyback waits its time out, unless a test calls carry: the overlay's tests have no other traffic.
 func (node *testNode) Piggyback(to *peer.Peer, within time.Duration, compose func() wire.Message) {
-	node.env.After(within, func() {
+	if node.waiting == nil {
+		node.waiting = map[*peer.Peer][]func() wire.Message{}
+	}
+	node.waiting[to] = append(node.waiting[to], compose)
+	node.env.After(within, func() { node.carry(to) })
+}
+
+// carry sends what waits for a datagram to a peer.
+func (node *testNode) carry(to *peer.Peer) {
+	waiting := node.waiting[to]
+	delete(node.waiting, to)
+	for _, compose := range waiting {
 		if m := compose(); m != nil {
 			node.Send(to, wire.Control, m)
 		}
-	})
+	}
 }
 
 func (node *testNode) SendRaw(d wire.Datagram) bool {

@@ -113,7 +113,7 @@ func TestHomesThatRestartTogetherDoNotWaitForEachOther(t *testing.T) {
 	}
 	n.run(500 * time.Millisecond)
 	for _, home := range n.nodes[1:] {
-		if roll := home.roll.Addresses(); len(roll) > 1 {
+		if roll := home.roll.addresses(); len(roll) > 1 {
 			t.Errorf("%v waits for some of %v", home.addr, roll)
 		}
 	}

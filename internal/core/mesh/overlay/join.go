@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/core/mesh/rollcall"
 	"github.com/larkcast/larkcast/internal/env"
 )
 
@@ -31,7 +30,7 @@ func (o *Overlay) Joined() bool { return o.join.settled }
 // SetBootstrap replaces the bootstrap addresses.
 func (o *Overlay) SetBootstrap(addrs []netip.AddrPort) {
 	for _, addr := range o.dialer.setSeeds(addrs) {
-		o.roll.Add(rollcall.Node{Addr: addr})
+		o.roll.add(rollEntry{Addr: addr})
 	}
 	if o.transport.behindSentries {
 		o.replan()

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/core/mesh/rollcall"
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -19,43 +18,43 @@ const frugalQuota = 3
 // CallRoll begins a roll call, or has the nodes that are still absent from one dialed again. It adds
 // the addresses that the overlay has to those given.
 func (o *Overlay) CallRoll(also []netip.AddrPort) {
-	o.roll.Begin()
+	o.roll.begin()
 	for _, s := range o.dialer.seeds {
-		o.roll.Add(rollcall.Node{Addr: s.addr})
+		o.roll.add(rollEntry{Addr: s.addr})
 	}
 	if o.transport.behindSentries {
 		return
 	}
 	for _, addr := range also {
-		o.roll.Add(rollcall.Node{Addr: wire.Canonical(addr)})
+		o.roll.add(rollEntry{Addr: wire.Canonical(addr)})
 	}
-	if o.roll.First() { // they may be more than the list of lost peers holds, and are out of date after one call
+	if !o.roll.anyEnded { // they may be more than the list of lost peers holds, and are out of date after one call
 		for _, addr := range o.dialer.remembered {
-			o.roll.Add(rollcall.Node{Addr: addr})
+			o.roll.add(rollEntry{Addr: addr})
 		}
 	}
 	for _, p := range slices.Backward(o.dialer.lost) {
-		o.roll.Add(rollcall.Node{Addr: p.addr})
+		o.roll.add(rollEntry{Addr: p.addr})
 	}
 	for _, p := range o.dialer.referrals {
-		o.roll.Add(rollcall.Node{Addr: p.addr, Named: true})
+		o.roll.add(rollEntry{Addr: p.addr, Named: true})
 	}
 	for _, c := range o.cells.all {
 		for _, h := range c.replacements {
-			o.roll.Add(rollcall.Node{Addr: h.Addr, Top: h.Top, Named: true})
+			o.roll.add(rollEntry{Addr: h.Addr, Top: h.Top, Named: true})
 		}
 	}
 }
 
 // ResetRollCall counts every node of an open roll call as absent again.
-func (o *Overlay) ResetRollCall() { o.roll.Reset() }
+func (o *Overlay) ResetRollCall() { o.roll.reset() }
 
 // EndRollCall stops the dialing. Sessions that neither end keeps then close as usual.
-func (o *Overlay) EndRollCall() { o.roll.End() }
+func (o *Overlay) EndRollCall() { o.roll.end() }
 
 // AllPresent reports whether the roll call has reached every node, and no more addresses are on their way.
 func (o *Overlay) AllPresent() bool {
-	return o.join.settled && o.finder.open == 0 && o.roll.Complete()
+	return o.join.settled && o.finder.open == 0 && o.roll.complete()
 }
 
 // Recall has a peer whose session has ended dialed again, unless it is behind NAT.
@@ -64,7 +63,7 @@ func (o *Overlay) Recall(p *peer.Peer) {
 	if !c.dialable() && (c.introduced || !c.dialed) {
 		return
 	}
-	o.roll.Recall(rollcall.Node{Addr: c.dialAddr(), Top: c.ID.Top(), Named: true})
+	o.roll.recall(rollEntry{Addr: c.dialAddr(), Top: c.ID.Top(), Named: true})
 }
 
 // CallMissing adds to the roll call the nodes that a peer has lost touch with. It names those to nobody
@@ -108,19 +107,19 @@ func (o *Overlay) FoundAt(addr netip.AddrPort) ident.Key { return o.dialer.found
 // frugal reports whether the node puts off the search for more and better contacts than a broadcast needs. A roll
 // call dials every address that such a search brings, and a node that lags has no time for the handshakes, nor a full link room.
 func (o *Overlay) frugal() bool {
-	return o.roll.Open() || o.env.Lag() >= rollcall.HeavyLag || o.neighbourLag.QueueDelay() > 0
+	return o.roll.open || o.env.Lag() >= heavyLag || o.neighbourLag.QueueDelay() > 0
 }
 
 // RollHeldBack reports whether some nodes have yet to be dialed because this one is short of CPU.
-func (o *Overlay) RollHeldBack() bool { return o.roll.HeldBack() }
+func (o *Overlay) RollHeldBack() bool { return o.roll.heldBack() }
 
 // present reports whether a node of the roll call has a session, or is this one.
-func (o *Overlay) present(n rollcall.Node) bool {
+func (o *Overlay) present(n rollEntry) bool {
 	there := o.roster.byAddr[n.Addr]
-	return there != nil && n.MayBe(there.ID) || n.Top != 0 && o.roster.get(n.Top) != nil || o.IsOwn(n.Addr)
+	return there != nil && n.mayBe(there.ID) || n.Top != 0 && o.roster.get(n.Top) != nil || o.IsOwn(n.Addr)
 }
 
-func (o *Overlay) onRollDialed(n rollcall.Node, s *session.Session, err error) {
+func (o *Overlay) onRollDialed(n rollEntry, s *session.Session, err error) {
 	if errors.Is(err, session.ErrSelf) {
 		o.dialer.noteOwn(n.Addr)
 	} else if err == nil {
@@ -134,12 +133,12 @@ func (o *Overlay) onRollDialed(n rollcall.Node, s *session.Session, err error) {
 
 // enrolNamed adds the contacts that a peer has named to the roll call.
 func (o *Overlay) enrolNamed(from *contact, named []wire.Contact, punchable bool) {
-	if !o.roll.Open() {
+	if !o.roll.open {
 		return
 	}
 	for _, h := range named {
 		if h.Top != o.self.Top() && meaningful(h.Addr, from.Addr) {
-			o.roll.Add(rollcall.Node{Addr: h.Addr, Top: h.Top, Named: true, Punchable: punchable})
+			o.roll.add(rollEntry{Addr: h.Addr, Top: h.Top, Named: true, Punchable: punchable})
 		}
 	}
 }

@@ -15,7 +15,7 @@ func TestARollCallSeeksFewContactsAndTheTableFillsAfterIt(t *testing.T) {
 	n.run(10 * time.Second)
 	neighbours := len(node.Within(node.id.Subtree(node.table.wide)))
 	beyond := 0
-	for _, addr := range node.roll.Addresses() {
+	for _, addr := range node.roll.addresses() {
 		if !node.id.Subtree(node.table.wide).Contains(n.byAddr[addr].id) {
 			beyond++
 		}
@@ -72,8 +72,8 @@ func TestOnlyTheFirstRollCallHasEveryAddressOfTheLastRun(t *testing.T) {
 	node.EndRollCall()
 	node.dialer.lost = nil // as when they have been given up
 	node.CallRoll(nil)
-	if node.roll.Progress().Absent > 0 {
-		t.Errorf("a later roll call waits for %d of them", node.roll.Progress().Absent)
+	if len(node.roll.absent) > 0 {
+		t.Errorf("a later roll call waits for %d of them", len(node.roll.absent))
 	}
 }
 
@@ -84,7 +84,7 @@ func TestARollCallTakesABootstrapAddressThatComesLate(t *testing.T) {
 	node.CallRoll(nil)
 	n.run(5 * time.Second)
 	node.SetBootstrap(append(n.bootstrap, n.add(false).addr))
-	if node.roll.Progress().Absent != 1 {
+	if len(node.roll.absent) != 1 {
 		t.Error("the new address is not waited for")
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/mesh/rollcall"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -60,7 +59,7 @@ func TestASuspendPingsEveryPeerUnlessTheNodeIsMerelySlow(t *testing.T) {
 }
 
 func TestANodeThatLagsCallsTheRollSlowlyAndSaysSo(t *testing.T) {
-	for turn, want := range map[time.Duration]int{time.Millisecond: 200, 1200 * time.Millisecond: rollcall.FewAtOnce} {
+	for turn, want := range map[time.Duration]int{time.Millisecond: 200, 1200 * time.Millisecond: fewAtOnce} {
 		n := settledNet(t, 8)
 		node := n.nodes[1]
 		for range 4 {
@@ -76,8 +75,8 @@ func TestANodeThatLagsCallsTheRollSlowlyAndSaysSo(t *testing.T) {
 		node.CallRoll(silent)
 		node.flush()
 		n.run(200 * time.Millisecond)
-		if node.roll.Progress().Dialing != want || node.RollHeldBack() != (want == rollcall.FewAtOnce) {
-			t.Errorf("after turns of %v it dials %d, and held back is %v", turn, node.roll.Progress().Dialing, node.RollHeldBack())
+		if node.roll.dialing != want || node.RollHeldBack() != (want == fewAtOnce) {
+			t.Errorf("after turns of %v it dials %d, and held back is %v", turn, node.roll.dialing, node.RollHeldBack())
 		}
 	}
 }

@@ -22,4 +22,4 @@ One of CI's 500 delivery schedules then showed [a false gap](false-gap-of-a-sibl
 
 ## Test
 
-`SchedulesThatAreStillOpen` replays 9112t.
+`SchedulesThatAreStillOpen` replays 25000170s. 9112t has passed since handshakes became cheaper, by its timing alone.

@@ -19,8 +19,6 @@ var openSchedules = map[string]check.Kind{
 	"50379f": check.Slow,
 	// The same, and a downlink's gauge takes that loss for a policer for 9 s.
 	"210200f": check.Slow,
-	// A downlink needs 6.7 s for a block. It waits 1.3 s for the end of an older one, and its holders die three times.
-	"77300033f": check.Slow,
 	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
 	"2028": check.Slow,
 	// A downlink is slower than the chain, and the first stripes of a greedy producer's pushes fill it before Done can stop them.
@@ -31,8 +29,6 @@ var openSchedules = map[string]check.Kind{
 	"3094f":      check.Slow,
 	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.
 	"61000320f": check.Slow,
-	// Nodes with slow disks fetch a branch of dozens of siblings, and the store syncs once for each.
-	"9112t": check.Slow,
 	// A producer behind NAT is cut off with one reachable node. The other receipts would all come through that relay, and so do not count.
 	"59100688":  check.Slow,
 	"59101367":  check.Slow,

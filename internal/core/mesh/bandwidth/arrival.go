@@ -161,8 +161,11 @@ func trainBounds(times []env.Time, sent int, pace float64, disorder time.Duratio
 		off := at - times[0] - took*time.Duration(i)/gaps
 		early, late = min(early, off), max(late, off)
 	}
-	noise, bytes := late-early+took/gaps/2+resolution, float64(gaps*fullDatagram)
-	b := bounds{lower: min(bytes/(took+noise).Seconds(), pace), upper: unbounded.upper}
+	strays, bytes := late-early+took/gaps/2, float64(gaps*fullDatagram)
+	// A host that gathers arrivals makes clumps, unless it has gathered the whole train. So a fast link, which the longest train
+	// crosses in about the resolution, needs no wider margin than any other.
+	longest := max(took+strays+min(resolution, took/marginShare), resolution)
+	b, noise := bounds{lower: min(bytes/longest.Seconds(), pace), upper: unbounded.upper}, strays+resolution
 	// Jitter that holds up each datagram on its own spreads a train without clumps, by as long as it reorders them.
 	// It leaves them about the root of their number of gaps astray. A train that is far more even was spaced by a link behind the jitter.
 	if (late - early).Seconds() > took.Seconds()/math.Sqrt(float64(gaps))/2 {

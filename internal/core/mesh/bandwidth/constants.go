@@ -52,6 +52,8 @@ const (
 	shutOutSpread = 2
 	// resolution is how far arrival times are off on a quiet path, by interrupt moderation.
 	resolution = 200 * time.Microsecond
+	// marginShare is how many times the resolution is in the timed part of a train of minSpan.
+	marginShare = 2 * minSpan / 3 / resolution
 	// saturated is the share of another limit (the pace, or the far end's link) from which a train may
 	// have met that limit and not this node's. More tells apart links that are more alike, and
 	// believes more trains that were slowed by a far end which overrates itself.

@@ -10,10 +10,12 @@ import (
 )
 
 const (
-	// A read of leastShared bytes is opened by up to maxOpeners goroutines, of which the owner is one. Less is not worth waking them.
-	leastShared, maxOpeners = 192 << 10, 3
-	// Nor is a read that has waited for less than behind, since the owner then keeps up by itself.
-	behind = 3 * Slack / 2
+	// Behind is the wait of a read from which the owner gets help with it.
+	Behind = 3 * Slack / 2
+	// MaxOpeners is how many goroutines then share the read, of which the owner is one.
+	MaxOpeners = 3
+	// LeastShared is the fewest bytes that are worth waking them for.
+	LeastShared = 192 << 10
 	// openPart is how many datagrams one of them takes at a time.
 	openPart = 32
 )
@@ -24,11 +26,11 @@ func (d *Driver) openAhead(core Core, batch []wire.Datagram, bytes int) {
 	if len(d.opened) < len(batch) {
 		d.opened = make([]wire.Opened, len(batch)+len(batch)/2)
 	}
-	if bytes < leastShared || batch[0].Waited < behind || runtime.GOMAXPROCS(0) == 1 {
+	if bytes < LeastShared || batch[0].Waited < Behind || runtime.GOMAXPROCS(0) == 1 {
 		core.OpenAhead(batch, d.opened)
 		return
 	}
-	parallel.Each(min(maxOpeners, runtime.GOMAXPROCS(0)), (len(batch)+openPart-1)/openPart, func(_, part int) {
+	parallel.Each(min(MaxOpeners, runtime.GOMAXPROCS(0)), (len(batch)+openPart-1)/openPart, func(_, part int) {
 		processors.Hurry()
 		first, end := part*openPart, min((part+1)*openPart, len(batch))
 		core.OpenAhead(batch[first:end], d.opened[first:end])

@@ -9,11 +9,13 @@ import (
 )
 
 const (
-	// A parcel is full with fullParcel datagrams once the next is for another peer, or else with maxOutgoing.
-	// Sending them takes many times as long as waking the sender.
-	fullParcel, maxOutgoing = 128, 256
-	// maxParcels is how many the sender may have before the owner waits. No priority applies among them.
-	maxParcels = 8
+	// FullParcel is the datagrams with which a parcel is full once the next is for another peer. Sending them takes many times
+	// as long as waking the sender.
+	FullParcel = 128
+	// maxOutgoing fills it in any case.
+	maxOutgoing = 256
+	// MaxParcels is how many the sender may have before the owner waits. No priority applies among them.
+	MaxParcels = 8
 )
 
 // outbox takes what the core sends to the socket, in order. The owner seals and writes a turn's few datagrams itself, so a
@@ -39,7 +41,7 @@ type afterSealing struct {
 // full reports whether the parcel should leave before d is added.
 func (o *outbox) full(d *wire.Datagram) bool {
 	p := o.next
-	return p.datagrams >= fullParcel && p.entries[len(p.entries)-1].Addr != d.Addr
+	return p.datagrams >= FullParcel && p.entries[len(p.entries)-1].Addr != d.Addr
 }
 
 // flush sends what has been added, or hands it over.
@@ -49,7 +51,7 @@ func (o *outbox) flush() {
 	}
 	switch {
 	case o.next.datagrams == 0:
-	case o.handed > o.back || o.next.datagrams >= fullParcel && runtime.GOMAXPROCS(0) > 1:
+	case o.handed > o.back || o.next.datagrams >= FullParcel && runtime.GOMAXPROCS(0) > 1:
 		o.handOver()
 	default:
 		o.packer.send(o.next)
@@ -64,10 +66,10 @@ func (o *outbox) flush() {
 
 func (o *outbox) handOver() {
 	if o.queue == nil {
-		o.queue, o.sent = make(chan *parcel, maxParcels), make(chan *parcel, maxParcels)
+		o.queue, o.sent = make(chan *parcel, MaxParcels), make(chan *parcel, MaxParcels)
 		go send(o.queue, o.sent, o.packer.socket)
 	}
-	if o.handed-o.back == maxParcels {
+	if o.handed-o.back == MaxParcels {
 		o.takeBack()
 	}
 	o.queue <- o.next

@@ -142,7 +142,8 @@ func BenchmarkCostShred(b *testing.B) {
 		}
 	})
 	b.Run("in", func(b *testing.B) {
-		for d := out.Seal(session.Header{}, m, buf); b.Loop(); {
+		d := out.Seal(session.Header{}, m, buf)
+		for sealed := slices.Clone(d.Bytes); b.Loop(); copy(d.Bytes, sealed) { // it is opened in place
 			shred.DigestOf(must(in.Open(session.Header{}, d)).Messages[0].(*wire.Shred).Data)
 		}
 	})

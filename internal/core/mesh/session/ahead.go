@@ -6,9 +6,9 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// followTime is how much later than the first a shred may have arrived that is taken along with it.
+// FollowTime is how much later than the first a shred may have arrived that is taken along with it.
 // More would hide from the estimator how a slow link spaces datagrams.
-const followTime = time.Millisecond
+const FollowTime = time.Millisecond
 
 // OpenAhead does the arithmetic of Open for those datagrams that it can, and notes what it finds in their places of room.
 // It changes nothing in the Layer, so several goroutines may call it at once, while no other method runs.
@@ -50,7 +50,7 @@ func (l *Layer) Follow(batch []wire.Datagram) (followers int) {
 		d := &batch[followers+1]
 		o := d.Opened
 		if o == nil || o.By != last.By || uint64(o.Header.Counter) != k.window.next || o.Shred.Data == nil || o.Shred.Block != last.Shred.Block ||
-			d.Addr != first.Addr || (first.Waited-d.Waited).Abs() > followTime {
+			d.Addr != first.Addr || (first.Waited-d.Waited).Abs() > FollowTime {
 			break
 		}
 		k.window.mark(o.Header.Counter)

@@ -48,7 +48,7 @@ func (r *rig) ReceiveAll(batch []wire.Datagram) {
 
 func (r *rig) OpenAhead([]wire.Datagram, []wire.Opened) {}
 
-func (r *rig) Pump() {}
+func (r *rig) Pump() { r.events = append(r.events, "pump") }
 
 func (r *rig) Flush() env.Time {
 	r.Env.FireTimers()
@@ -150,6 +150,26 @@ func TestAFloodLetsCallsInAndLosesNothingThatTheSocketKept(t *testing.T) {
 		if got := r.Driver.Stats().ReceivedBytes; got != flood*(1+wire.IPOverhead) {
 			t.Errorf("counted %d bytes", got)
 		}
+	})
+}
+
+func TestALongTurnSendsAndRunsCallsBetweenItsReadsButFiresNoTimer(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		const size = 1<<10 - wire.IPOverhead
+		r.do(t, func() {
+			r.Env.After(time.Nanosecond, func() { r.events = append(r.events, "timer") })
+			for range 2 * pumpAfter >> 10 {
+				r.Put(wire.Datagram{Size: size, Bytes: []byte("x")})
+			}
+			r.post(func() { r.events = append(r.events, "call") })
+			time.Sleep(time.Second) // virtual: the node is held up
+		})
+		synctest.Wait()
+		r.do(t, func() {
+			if got, want := slices.Compact(r.events), []string{"x", "call", "pump", "x", "timer"}; !slices.Equal(got, want) {
+				t.Errorf("got %q, want %q", got, want)
+			}
+		})
 	})
 }
 

@@ -26,11 +26,14 @@ func (in *Inbox) Put(d wire.Datagram) {
 	in.Wake()
 }
 
-// Read returns one datagram at most.
+// readSize is the most datagrams that a Read returns: a few stripes, so that some are cut in two.
+const readSize = 64
+
+// Read returns the oldest datagrams.
 func (in *Inbox) Read() (batch []wire.Datagram, more bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	n := min(1, len(in.waiting))
+	n := min(readSize, len(in.waiting))
 	batch, in.waiting = in.waiting[:n], in.waiting[n:]
 	return batch, len(in.waiting) > 0
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/votes"
@@ -22,7 +23,7 @@ var (
 	// ErrNotReady means that the node has not yet checked its heads with its peers and caught up.
 	ErrNotReady = errors.New("the node is not ready")
 	// ErrBusy is backpressure: a rate limit is reached or a queue is full. Nothing was taken, but for the votes
-	// that a cast reports as accepted. A peer that answers so may have acted on a request.
+	// that a cast reports as accepted. A peer that answers so may have acted on a request. For a publish, see [BusyError].
 	ErrBusy = errors.New("the node is busy")
 	// ErrPending means that a block is on this node's disk and spreading, but is not confirmed yet.
 	ErrPending = errors.New("the block is saved and spreading, but not confirmed yet")
@@ -96,6 +97,17 @@ type Missing struct {
 
 func (e *GapError) Error() string {
 	return fmt.Sprintf("gap: blocks %d to %d of producer %s are not here, and no peer that was asked has supplied them", e.First, e.Last, e.Producer)
+}
+
+// BusyError is the cause of [ErrBusy] for a publish that meets an overloaded network, a full queue or its key's rate limit.
+// Nothing was published, and no number was used.
+type BusyError struct {
+	// RetryAfter is about how long the blocks before it need. A sooner try is likely to be refused again.
+	RetryAfter time.Duration
+}
+
+func (e *BusyError) Error() string {
+	return fmt.Sprintf("try again in %v", max(time.Millisecond, e.RetryAfter.Round(time.Millisecond)))
 }
 
 // SequenceError is the cause of [ErrSequence]. Nothing was published.
@@ -174,6 +186,9 @@ func translate(err error) error {
 	if errors.Is(err, durable.ErrUnknown) && !errors.Is(err, ErrSigner) {
 		return errorOf(ErrUnknownOutcome, "%s: repeat the request once the disk works", err.Error())
 	}
+	if busy, ok := errors.AsType[*chain.BusyError](err); ok {
+		return errorOf(ErrBusy, "%w: %w", err, &BusyError{busy.RetryAfter})
+	}
 	if lost, ok := errors.AsType[*chain.LostError](err); ok {
 		return errorOf(ErrLost, "%w. %s", new(LostError(*lost)), health.Replacing(lost))
 	}
@@ -197,7 +212,6 @@ func translate(err error) error {
 		{chain.ErrNotReady, ErrNotReady},
 		{chain.ErrExpired, ErrExpired},
 		{chain.ErrBusy, ErrBusy},
-		{chain.ErrRate, ErrBusy},
 		{chain.ErrWithdrawn, ErrBusy},
 		{chain.ErrNotProducer, ErrNotListed},
 		{chain.ErrNoSigner, ErrNotListed},

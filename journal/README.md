@@ -145,6 +145,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [flight-memory](flight-memory.md) | how long the push keeps a block's shreds |
 | [group-commit](group-commit.md) | saving the waiting drafts of a key with the same syncs |
 | [batch-size](batch-size.md) | how many bytes share a sync |
+| [overload](overload.md) | a window clocked by receipts, refusing early, and why small blocks topped out |
 | [publish-window](publish-window.md) | blocks that wait their turn, and making overload reach the caller |
 | [readers-take-turns](readers-take-turns.md) | keeping a thousand readers from starving their node |
 | [api-memory](api-memory.md) | bounding what all clients together can take |
@@ -277,7 +278,6 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `votes-every-voter-spreads` | `712be7d` | [votes-gather](votes-gather.md) |
 | `votes-quiet-keys-are-urgent` | `5a632fa` | [votes-urgent](votes-urgent.md) |
 | `votes-copied-twice` | `1b106bd` | [vote-path](vote-path.md) |
-| `siblings-share-a-sync` | `1e155704` | [each-sibling-takes-a-sync](bugs/each-sibling-takes-a-sync.md) |
 | `cast-in-one-turn` | `0c8450f` | [vote-path](vote-path.md) |
 | `stripes-of-32` | `ba68ea9` | [fewer-packets](fewer-packets.md) |
 | `votes-refuse-while-unseen` | `41cff9e` | [votes-loud-voter](votes-loud-voter.md) |

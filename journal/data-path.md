@@ -1,6 +1,6 @@
 # A data path that uses four cores
 
-Models wrote and measured this. Of its fifteen patches, those that were not merged are in [alternatives/data-path-2](alternatives/data-path-2).
+Models wrote and measured this. Of its fifteen patches, the one that was not merged is in [alternatives/data-path-2](alternatives/data-path-2).
 [relay-profile](relay-profile.md) has the problem, the method and the roofline. The aim was 2.5 times a relay's rate (twice with 128 KB), at 0.6 of its CPU for a megabyte.
 
 **The rate is met with 128 KB, nearly met with 1.5 MB, and missed with 16 MiB. The CPU is missed everywhere.**

@@ -56,8 +56,9 @@ type offer struct {
 
 // load is what was offered to a network, and what came of it.
 type load struct {
-	nodes []*node
-	pool  []byte
+	nodes   []*node
+	pool    []byte
+	counted time.Time // from when
 
 	mu          sync.Mutex
 	offers      []*offer
@@ -68,8 +69,8 @@ type load struct {
 	wrong       error // the first
 }
 
-func newLoad(nodes []*node) *load {
-	l := &load{nodes: nodes, pool: make([]byte, largest()+spread)}
+func newLoad(nodes []*node, counted time.Time) *load {
+	l := &load{nodes: nodes, counted: counted, pool: make([]byte, largest()+spread)}
 	crand.Read(l.pool)
 	for range nodes {
 		l.last = append(l.last, map[larkcast.Key]uint64{})
@@ -226,7 +227,9 @@ func (l *load) noteVote(node int, v larkcast.Vote) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.votes[binary.BigEndian.Uint64(v.Data)] |= 1 << node
-	l.slowestVote = max(l.slowestVote, time.Since(time.Unix(0, int64(binary.BigEndian.Uint64(v.Data[8:])))))
+	if cast := time.Unix(0, int64(binary.BigEndian.Uint64(v.Data[8:]))); cast.After(l.counted) {
+		l.slowestVote = max(l.slowestVote, time.Since(cast))
+	}
 }
 
 // missing returns how many accepted blocks and votes some node has yet to deliver, and checks the others.

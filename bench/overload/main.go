@@ -31,6 +31,7 @@ var (
 	parent    = flag.String("dir", "/dev/shm", "where the nodes store")
 	firstPort = flag.Int("port", 22000, "")
 	profiles  = flag.String("profiles", "", "a folder for each node's profiles and last status")
+	counters  = flag.Bool("counters", false, "print the nodes' counters after each run")
 	nodeIndex = flag.Int("node", -1, "set by the command itself, for a node")
 )
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,14 +33,14 @@ func measure(rate float64) (err error) {
 	if err := net.start(ctx); err != nil {
 		return err
 	}
-	l := newLoad(net.nodes)
+	counted := time.Now().Add(settling + min(*duration/5, 5*time.Second))
+	l := newLoad(net.nodes, counted)
 	l.follow(ctx)
 	time.Sleep(settling)
 	var (
-		work    errgroup.Group
-		looks   []look
-		until   = time.Now().Add(*duration)
-		counted = time.Now().Add(min(*duration/5, 5*time.Second))
+		work  errgroup.Group
+		looks []look
+		until = time.Now().Add(*duration)
 	)
 	work.Go(func() error { l.offerBlocks(ctx, rate, until); return nil })
 	work.Go(func() error { l.cast(ctx, until); return nil })
@@ -64,10 +65,30 @@ func measure(rate float64) (err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	fmt.Printf("offered %g: %s; votes: %d refused, %d lost, slowest %d ms\n", rate, summary, l.votesBusy, votes, l.slowestVote.Milliseconds())
+	if *counters {
+		l.printCounters(ctx)
+	}
 	if blocks > 0 {
 		l.complain("%d accepted blocks have not reached every node", blocks)
 	}
 	return l.wrong
+}
+
+// printCounters prints the drops and events of all nodes together, without the rarest.
+func (l *load) printCounters(ctx context.Context) {
+	sums := map[string]uint64{}
+	for _, n := range l.nodes {
+		status, _ := n.Status(ctx) // one that has ended shows in the result
+		for name, count := range status.Drops {
+			sums["drop_"+name] += count
+		}
+		for name, count := range status.Events {
+			sums[name] += count
+		}
+		sums["sent_mb"] += (status.Traffic.SentBytes["live"] + status.Traffic.SentBytes["repair"]) / 1e6
+	}
+	maps.DeleteFunc(sums, func(_ string, count uint64) bool { return count <= sums["saved_blocks"]/50 })
+	fmt.Println(" ", sums)
 }
 
 func (l *load) watch(ctx context.Context, until time.Time) (looks []look, _ error) {

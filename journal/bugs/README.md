@@ -455,7 +455,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [One damaged inode in the store stopped the start](damaged-inode.md)
 - [Idle connections kept a node from saving blocks](descriptor-limit.md)
 - [Drafts wait on a node that cannot keep up with its key's other node](drafts-left-on-a-slow-disk.md)
-- [Open: each sibling takes a sync of its own](each-sibling-takes-a-sync.md)
+- [Each sibling took a sync of its own](each-sibling-takes-a-sync.md)
 - [A busy key took room from the others' equal parts](equal-part-not-kept.md)
 - [Evicted blocks came back after a restart](evicted-blocks-reappear.md)
 - [An only holder's false age makes joiners skip a live block](false-age-skips-a-live-block.md)

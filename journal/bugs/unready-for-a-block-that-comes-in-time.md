@@ -1,6 +1,6 @@
 # A node is unready for a block that still comes in time
 
-**Found by** the random schedules 17790fb, 25000170s, 151101475f, 171000858 and 171100429f. The first is fixed. **The others are open.**
+**Found by** the random schedules 17790fb, 25000170s, 151101475f, 171000858 and 171100429f. The first is fixed, and [so is the second](each-sibling-takes-a-sync.md). **The others are open.**
 
 ## The large side of a partition: fixed
 
@@ -35,4 +35,4 @@ It also left a node ready without a sibling that most peers had held for 10 s, a
 
 **Left to try:** a head could carry the fingerprint that its forks had 7 s before, as it does for its numbers.
 
-`TestNoNodeIsUnreadyForABlockThatStillComesInTime` is expected to fail.
+Since siblings share a sync and [the window](../overload.md) changed, 171000858 and 171100429f pass. The cause is untouched, and no known seed shows it.

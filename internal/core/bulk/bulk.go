@@ -113,7 +113,7 @@ type Mover struct {
 
 // New returns an idle Mover. Its owner is named with Service.
 func New(c Config) *Mover {
-	b := &Mover{Window: window.New(c.Env, c.Uplink), env: c.Env, suite: c.Suite, store: c.Store, timed: c.Timed, meter: latency.NewMeter(c.Env)}
+	b := &Mover{Window: window.New(c.Env, c.Uplink, c.NeighbourLag), env: c.Env, suite: c.Suite, store: c.Store, timed: c.Timed, meter: latency.NewMeter(c.Env)}
 	b.held = heldPushes{env: c.Env, handle: b.push, byRef: map[block.Ref]*heldPush{}}
 	b.hints = hints.New(c.Env, c.Suite, b.stopHint)
 	b.fetcher = fetch.New(fetch.Config{
@@ -131,8 +131,9 @@ func New(c Config) *Mover {
 	})
 	b.strategy = c.Strategy(spread.Parts{
 		Env: c.Env, Self: c.Self, Suite: c.Suite, Table: c.Table, NeighbourLag: c.NeighbourLag, Uplink: c.Uplink,
-		Ledger: b, Behind: b.fetcher.Behind, CatchingUp: b.fetcher.CatchingUp, Unfinished: b.fetcher.Unfinished,
-		Parity: b.parity, Pool: c.Pool, Hints: b.hints, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
+		Ledger: b, Behind: b.fetcher.Behind, CatchingUp: b.fetcher.CatchingUp,
+		Unfinished: func() time.Duration { return b.Window.Queued(b.fetcher.Unfinished()) },
+		Parity:     b.parity, Pool: c.Pool, Hints: b.hints, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
 	})
 	b.fetcher.Push = b.strategy
 	return b
@@ -226,7 +227,7 @@ func (b *Mover) Collect(ref block.Ref) *assembly.Assembly {
 // Send pushes a body of this node's own, which is already on disk. Peers count its latency from the given time. list may be nil.
 func (b *Mover) Send(h *block.Header, coded *shred.Coded, list *listing.Coded, published env.Time) {
 	b.meter.Remember(h, latency.Estimate{At: published})
-	b.Window.Pushed(h.Producer, int(h.Size)-b.hints.Bytes(h))
+	b.Window.Pushed(h, int(h.Size)-b.hints.Bytes(h))
 	b.strategy.Originate(h, coded, list)
 }
 

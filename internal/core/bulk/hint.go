@@ -27,7 +27,7 @@ func (b *Mover) SendHint(h *block.Header, coded *shred.Coded, body []byte) {
 	}
 	b.env.Count("hints_published")
 	b.hints.Add(h, &shred.Body{Tree: coded.Tree, Bytes: body})
-	b.Window.Pushed(h.Producer, len(body))
+	b.Window.Pushed(h, len(body))
 	b.strategy.Originate(h, coded, nil)
 }
 

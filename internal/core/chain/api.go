@@ -21,6 +21,7 @@ type (
 	Building      = publish.Building
 	Built         = publish.Built
 	Progress      = publish.Progress
+	BusyError     = publish.BusyError
 	LostError     = publish.LostError
 	SequenceError = publish.SequenceError
 	TooLargeError = publish.TooLargeError
@@ -80,6 +81,9 @@ func (c *Chain) MayPublish(producer ident.Key) error { return c.keys.MayPublish(
 
 // Withdraw refuses the drafts whose callers have gone, unless they are being signed or saved.
 func (c *Chain) Withdraw() { c.keys.Withdraw() }
+
+// Admits returns why a key's next draft of so many bytes would be refused at once, or nil.
+func (c *Chain) Admits(producer ident.Key, size int) error { return c.keys.Admits(producer, size) }
 
 // Lost returns the block of one of the node's keys that has to be replaced, or nil.
 func (c *Chain) Lost(producer ident.Key) *LostError { return c.keys.Lost(producer) }

@@ -16,8 +16,12 @@ func TestAStartThatEndsAsItsProducerIsUnlistedIsNotReadyWhileBehind(t *testing.T
 	}
 }
 
+// Nodes with slow disks fetch a branch of dozens of siblings: see journal/bugs/each-sibling-takes-a-sync.md.
+func TestSiblingsShareTheSyncsOfASlowDisk(t *testing.T) {
+	sweep(t, named("9112t", "25000170s"))
+}
+
+// These pass by their timing: see journal/bugs/unready-for-a-block-that-comes-in-time.md.
 func TestNoNodeIsUnreadyForABlockThatStillComesInTime(t *testing.T) {
-	someFail(t, []string{"25000170s", "171000858", "171100429f"}, isSlow, func(t *testing.T, name string) []check.Violation {
-		return counted(run(t, named(name)[0].draw()))
-	})
+	sweep(t, named("171000858", "171100429f"))
 }

@@ -17,8 +17,6 @@ func init() {
 	maps.Copy(openSchedules, map[string]check.Kind{
 		// A producer behind NAT reaches only one node, and needs receipts from two.
 		"25000012s": check.Slow,
-		// A key has forked in a partition. When that heals, nodes with slow disks are unready while they fetch the other branch.
-		"25000170s": check.Slow,
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -218,6 +219,34 @@ func TestBusyProcessorsReachTheCallerThoughTheLinksAreIdle(t *testing.T) {
 		}
 	}
 	if t.Logf("%d of %d were accepted, and took up to %v", accepted, len(l.calls), worst); accepted == 0 || worst > 10*time.Second {
+		t.Fail()
+	}
+}
+
+// Each node has one slow core, which carries about 230 of these blocks a second. The links have room for a hundred times as many.
+func TestSmallBlocksBeyondTheProcessorsReachTheCallerAndTheRestStayOnTime(t *testing.T) {
+	t.Parallel()
+	l := newLoad(t, "overload", "nodes=6", "duration=14s", "drain=8s", "blocks.size=2000", "blocks.interval=2ms", "blocks.producers=6", "blocks.skew=0")
+	l.Plan.Limits = network.DefaultLimits
+	l.Plan.Limits.BlocksPerSecond = 1000
+	l.Options.Machines.Slowdown = 20
+	l.run(t)
+	var delivered [2]int // in the two halves of the time from 4 s on
+	atOnce, worst := 0, time.Duration(0)
+	for _, c := range l.calls {
+		if busy, ok := errors.AsType[*chain.BusyError](c.err); ok && busy.RetryAfter > 0 {
+			if c.answered == c.At {
+				atOnce++
+			}
+			continue
+		}
+		last := c.everywhere(t)
+		if worst = max(worst, last-c.answered); 4*time.Second <= last && last < l.Plan.Duration {
+			delivered[(last-4*time.Second)/(5*time.Second)]++
+		}
+	}
+	t.Logf("%v were delivered, in up to %v once accepted, and %d refused at once", delivered, worst, atOnce)
+	if atOnce == 0 || worst > 2*time.Second || 10*delivered[1] < 9*delivered[0] {
 		t.Fail()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	mathrand "math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
@@ -40,6 +41,7 @@ func (e *UnknownError) Unwrap() error { return e.cause }
 // Publish publishes a block at seq, which may be larkcast.NextSeq, and waits up to wait for its
 // confirmation. If the block was saved, it returns its ID with an error too.
 //
+// A node that is busy is asked again when it has said to, while that is within wait.
 // If the answer is lost or the node restarts, it tries again for the rest of wait, and for 30 s at least.
 // All tries together make one block at most.
 func (c *Client) Publish(ctx context.Context, body []byte, seq uint64, wait time.Duration) (larkcast.BlockID, error) {
@@ -54,7 +56,27 @@ func (c *Client) PublishDraft(ctx context.Context, d larkcast.Draft, wait time.D
 	}
 	deadline := time.Now().Add(wait)
 	id, err := c.tryPublish(ctx, d, wait)
+	for pause := busyFor(err); pause > 0 && pause < time.Until(deadline); pause = busyFor(err) {
+		select {
+		case <-time.After(pause):
+			id, err = c.tryPublish(ctx, d, max(0, time.Until(deadline)))
+		case <-ctx.Done():
+			deadline = time.Now()
+		}
+	}
 	return c.retry(ctx, d, deadline, id, err)
+}
+
+// busyFor returns how long to wait after a publish that was refused for load, or zero. Callers that were refused together come back apart.
+func busyFor(err error) time.Duration {
+	if !errors.Is(err, larkcast.ErrBusy) {
+		return 0
+	}
+	pause := retryPause
+	if busy, ok := errors.AsType[*larkcast.BusyError](err); ok {
+		pause = max(pause, busy.RetryAfter)
+	}
+	return pause + mathrand.N(pause/2)
 }
 
 // retry takes the outcome of a publish's first try, and makes as many more as it takes to settle it.
@@ -75,7 +97,7 @@ func (c *Client) retry(ctx context.Context, d larkcast.Draft, deadline time.Time
 			saved, d.Seq = id, id.Seq
 		}
 		select {
-		case <-time.After(retryPause):
+		case <-time.After(max(retryPause, busyFor(err))):
 		case <-retrying.Done():
 			return saved, fmt.Errorf("%w (%w)", inDoubt(d, saved, err), retrying.Err())
 		}

@@ -152,3 +152,33 @@ func TestARefusalOfTheKeyDoesNotDenyAnEarlierTry(t *testing.T) {
 		}
 	})
 }
+
+func TestABusyNodeSaysWhenToComeBackAndIsAskedAgainThen(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 1)
+		net.Network.Limits.BlocksPerSecond = 0.25
+		net.Write()
+		net.StartAll()
+		m, ctx := net.Members[0], nodetest.Context(t)
+		m.Serve()
+		c := clientOf(t, m)
+		var (
+			last larkcast.BlockID
+			busy *larkcast.BusyError
+		)
+		for busy == nil {
+			id, err := c.Publish(ctx, nodetest.Random(100), larkcast.NextSeq, time.Second)
+			if err == nil {
+				last = id
+			} else if !errors.As(err, &busy) || !errors.Is(err, larkcast.ErrBusy) {
+				t.Fatal(err)
+			}
+		}
+		began := time.Now()
+		id, err := c.Publish(ctx, nodetest.Random(100), larkcast.NextSeq, time.Minute)
+		if took := time.Since(began); err != nil || id.Seq != last.Seq+1 || took < busy.RetryAfter-time.Second/10 || took > 2*busy.RetryAfter {
+			t.Errorf("told to wait %v after block %d, it got block %d in %v: %v", busy.RetryAfter, last.Seq, id.Seq, took, err)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/larkcast/larkcast"
 )
@@ -24,6 +25,8 @@ type Problem struct {
 	// Refused is the number that a guard will not sign, and Highest the highest that it has signed, with signed.
 	Refused uint64 `json:"refused,omitempty"`
 	Highest uint64 `json:"highest,omitempty"`
+	// RetryAfterSeconds is when to try a publish again, with busy. The header Retry-After has it rounded up.
+	RetryAfterSeconds float64 `json:"retry_after_s,omitempty"`
 	// Accepted is how many leading votes of a batch were taken before the rest was refused.
 	Accepted *int `json:"accepted,omitempty"`
 	// Acknowledged is how many leading votes of those a peer holds, if the request waited for that.
@@ -82,6 +85,9 @@ func (p *Problem) Unwrap() (causes []error) {
 	if p.Code == "ambiguous" {
 		causes = append(causes, &larkcast.AmbiguousError{Earlier: p.Earlier, Next: p.Next})
 	}
+	if p.RetryAfterSeconds > 0 {
+		causes = append(causes, &larkcast.BusyError{RetryAfter: time.Duration(p.RetryAfterSeconds * float64(time.Second))})
+	}
 	if p.BlockID != nil && p.Code == "unknown_outcome" {
 		causes = append(causes, &larkcast.UnknownOutcomeError{BlockID: *p.BlockID})
 	}
@@ -96,6 +102,9 @@ func problemOf(err error) (*Problem, int) {
 	}
 	if wrong, ok := errors.AsType[*larkcast.SequenceError](err); ok {
 		p.Next = wrong.Next
+	}
+	if busy, ok := errors.AsType[*larkcast.BusyError](err); ok {
+		p.RetryAfterSeconds = float64(busy.RetryAfter.Milliseconds()) / 1000
 	}
 	if doubt, ok := errors.AsType[*larkcast.AmbiguousError](err); ok {
 		p.Earlier, p.Next = doubt.Earlier, doubt.Next

@@ -111,6 +111,18 @@ func (f *flight) saturated() bool {
 	return f.NeighbourLag.QueueDelay() >= saturatedQueue || f.NeighbourLag.Jammed() || f.congested() && f.leastQueue > 0
 }
 
+// thrifty reports whether processors are short, and the block so small that its datagrams cost more than its bytes. Its spare
+// stripes would be a third of the work or more, and it is pushed before any Done could stop a part.
+func (f *flight) thrifty() bool { return f.layout.DataStripes() <= 2*spareStripes && f.crowded() }
+
+// stripesFor returns how many stripes an advice gets of a layout.
+func (f *flight) stripesFor(a advice, l block.Layout) int {
+	if f.thrifty() {
+		return min(a.stripes(l), l.DataStripes()+1)
+	}
+	return a.stripes(l)
+}
+
 // untilRound puts a leaf push off to the next round, if links are full. Stripes that wait here and not in the link's queue
 // leave in fewer packets, and handoffs pass them. The first round is early, since the link is idle until then.
 func (f *flight) untilRound(wait time.Duration) time.Duration {

@@ -71,7 +71,7 @@ func TestAStragglerIsNotSentAheadOfALeafThatWillCarryIt(t *testing.T) {
 	}
 }
 
-func TestAWholePushStaysWideWhileRelaysQueueOrLag(t *testing.T) {
+func TestAWholePushStaysLeanWhileRelaysLagUnlessLinksAreFull(t *testing.T) {
 	b := newSample(0, 1_500_000, 3)
 	for name, c := range map[string]struct {
 		queue, lag time.Duration
@@ -79,7 +79,7 @@ func TestAWholePushStaysWideWhileRelaysQueueOrLag(t *testing.T) {
 	}{
 		"calm":           {0, 0, leanPush},
 		"links are full": {200 * time.Millisecond, 0, widePush},
-		"a third lags":   {0, 50 * time.Millisecond, widePush},
+		"a third lags":   {0, 50 * time.Millisecond, leanPush},
 	} {
 		r := newRig(12, 0)
 		r.advisor.advice.push = leanPush

@@ -127,7 +127,7 @@ func TestSavedBlocksMakeRoomForNewOnesWithoutADrop(t *testing.T) {
 		r.Saved(next.Ref())
 		r.run(time.Millisecond)
 	}
-	if dropped := r.Env.Counts()["drop_too_many_blocks"]; dropped > 0 || len(r.flights) != maxFlights {
+	if dropped := r.Env.Counts()["drop_too_many_blocks"]; dropped > 0 || len(r.flights) > maxFlights || len(r.flights) < maxFlights-maxFlights/searchShare {
 		t.Errorf("it follows %d blocks, and has dropped %d", len(r.flights), dropped)
 	}
 }

@@ -129,7 +129,7 @@ func (f *flight) expected(p *peer.Peer) int {
 // allot sets how much is pushed to a member that needs so many shreds.
 func (f *flight) allot(m *member, shreds int) {
 	a := f.advisor.of(m.Peer)
-	m.needs, m.limit = shreds, a.stripes(f.shrunk(shreds))
+	m.needs, m.limit = shreds, f.stripesFor(a, f.shrunk(shreds))
 	if f.list != nil && known.Reads(f.list.Outline, f.advisor.holds(m.Peer), f.layout.Data) {
 		m.listLimit = a.stripes(f.shrunk(int(listLead * float64(f.shrunk(0).Data))))
 	}

@@ -18,6 +18,8 @@ const (
 	// Above lingerBytes, flights with nothing left to do give up their shreds. A producer at its rate limit would
 	// otherwise fill maxFlightBytes on every node with shreds that nobody needs.
 	lingerBytes = 16 << 20
+	// The flights are searched again when they have grown by 1/searchShare.
+	searchShare = 8
 )
 
 // charge makes room for a flight that begins to hold shreds.
@@ -39,24 +41,53 @@ func (s *strategy) recharge(f *flight) {
 }
 
 // makeRoom sheds and ends flights until all fit. It spares the needy one, which may be nil.
+// Each search through the flights makes room for many more, or small blocks would cost the square of their rate.
 func (s *strategy) makeRoom(needy *flight) {
-	for i := 0; i < len(s.order) && s.bytes > lingerBytes; i++ {
-		switch f := s.order[i]; {
-		case f == needy || f.room == 0 || !f.idle():
-		case f.own:
-			s.end(f)
-			i--
-		default:
-			s.shed(f) // a relay may yet be handed a stripe, or be asked as a witness
-		}
+	if s.bytes > max(lingerBytes, min(s.unshed+s.unshed/searchShare, maxFlightBytes)) {
+		s.shedIdle(needy)
+		s.unshed = s.bytes
 	}
-	if len(s.order) > maxFlights && s.order[0].saved && s.order[0].idle() {
-		s.end(s.order[0]) // with hundreds of blocks a second they linger for less long, and nothing is lost
+	if len(s.order) > maxFlights {
+		s.forgetSaved()
 	}
 	for len(s.order) > maxFlights || s.bytes > maxFlightBytes {
 		s.Env.Count("drop_too_many_blocks")
 		s.end(s.victim(needy))
 	}
+}
+
+func (s *strategy) shedIdle(needy *flight) {
+	for _, f := range slices.Clone(s.order) {
+		switch {
+		case s.bytes <= lingerBytes:
+			return
+		case f == needy || f.room == 0 || !f.idle():
+		case f.own:
+			s.end(f)
+		default:
+			s.shed(f) // a relay may yet be handed a stripe, or be asked as a witness
+		}
+	}
+}
+
+// forgetSaved ends the oldest flights whose blocks are saved and handed on. With hundreds of blocks a second they linger for
+// less long, and may miss an audit. Whoever still lacks such a block can pull it.
+func (s *strategy) forgetSaved() {
+	for _, f := range slices.Clone(s.order) {
+		if len(s.order) <= maxFlights-maxFlights/searchShare {
+			return
+		}
+		if f.saved && f.queued == 0 && f.promised == 0 && !slices.ContainsFunc(f.inOrder, (*duty).handing) {
+			s.end(f)
+		}
+	}
+}
+
+// handing reports whether a stripe is still coming, or a delegate has yet to take it.
+func (d *duty) handing() bool {
+	return d.quiet.Active() || slices.ContainsFunc(d.handoffs, func(t *transfer) bool {
+		return t.State() == handoff.Sent || t.State() == handoff.Queued && !t.needless()
+	})
 }
 
 // whileHeld does work that needs the flight's shreds after a wait, unless they have been shed by then.
@@ -94,6 +125,7 @@ func (s *strategy) shed(f *flight) {
 		d.stripe, d.leaf, d.handoffs, d.reached = f.parts.Open(d.number), nil, nil, nil
 	}
 	s.bytes, f.room = s.bytes-f.room, 0
+	s.unshed = min(s.unshed, s.bytes)
 	held.Release()
 }
 
@@ -111,12 +143,9 @@ func (f *flight) idle() bool {
 			return false
 		}
 	}
-	unacked := func(t *transfer) bool {
-		return t.State() == handoff.Sent || t.State() == handoff.Queued && !t.needless()
-	}
 	mayPush := f.own || f.queued > 0 || f.promised > 0 || !f.review.done
 	return !slices.ContainsFunc(f.inOrder, func(d *duty) bool {
-		return d.quiet.Active() || slices.ContainsFunc(d.handoffs, unacked) || mayPush && slices.ContainsFunc(d.leaves, f.lacking)
+		return d.handing() || mayPush && slices.ContainsFunc(d.leaves, f.lacking)
 	})
 }
 

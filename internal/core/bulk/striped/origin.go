@@ -20,6 +20,7 @@ type origin struct {
 	// made is how many stripes exist or are being coded, and coding how many jobs are on the latter.
 	made, coding int
 	reserving    bool // new stripes go into the reserve
+	overdue      bool // a member is, so they are all wanted
 }
 
 // Originate hands off each stripe once, in order, so that the network has enough as early as can be.

@@ -33,8 +33,7 @@ type node struct {
 	// publishes says that the node has pushed a block of its own.
 	publishes bool
 	standings standings
-	// dealing has this node's own flights that use the window of handoffs or wait for it, oldest first.
-	dealing []*flight
+	dealer    dealer
 	// forgotten has each producer's highest number whose budget has left the record of unfinished flights.
 	forgotten map[ident.Key]uint64
 }
@@ -47,6 +46,7 @@ type strategy struct {
 	// incoming has the flights whose blocks were not whole when Busy last looked.
 	incoming []*flight
 	bytes    int        // that the flights are charged
+	unshed   int        // the least of bytes since idle flights were last shed
 	overflow *env.Timer // runs when shreds have taken those beyond their bound
 	// unfinished has the budgets of the flights that ended before their block was saved, oldest first.
 	unfinished []keptBudget
@@ -64,6 +64,7 @@ func New(p spread.Parts) spread.Strategy {
 	s.queue.timer = p.Env.NewTimer(s.reviewQueue)
 	s.overflow = p.Env.NewTimer(func() { s.makeRoom(nil) })
 	n.standings.timer = p.Env.NewTimer(n.inquire)
+	n.dealer.timer = p.Env.NewTimer(n.deal)
 	return s
 }
 
@@ -87,7 +88,9 @@ func (s *strategy) Handle(from *peer.Peer, m wire.Message) {
 	case *wire.Done:
 		s.advisor.heed(from, m.Advice, s.isNeighbour)
 		if f := s.flights[m.Block]; f != nil {
-			f.member(from).done = true
+			if f.member(from).done = true; f.reserving {
+				f.noteDone(from)
+			}
 		}
 	case *wire.Audit:
 		seen := &wire.Seen{Block: m.Block}

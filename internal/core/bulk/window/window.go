@@ -1,12 +1,14 @@
-// Package window holds a producer's blocks back while the network carries less than is published.
+// Package window holds a node's blocks back while the network carries less than is published. One window covers all its keys.
 //
-// Each node knows how long blocks queue on their way to it. The producer polls for that delay, and takes what it has pushed
-// within the delay to be in the queue still. That may be what it pushes in the target time, on average, and a little more.
-// So its rate falls while the queue is over the target and rises while it is under, as in FAST TCP.
+// Receipts clock it (flight.go). Once a block is late, as much may be in flight as has arrived in the time that blocks should
+// take. So the window follows the network's rate and delay, whether links, processors or disks set them, as in FAST TCP.
+//
+// The node also polls for how long blocks queue on their way to others. That tells other producers' queues from distance, and
+// stands in for receipts where those are far apart: what was pushed within that delay is taken to be in the queue still.
 //
 // Invariants:
-//   - The delay is one that most of the network has reported. Silence counts as no delay.
-//   - A producer that takes under half of an equal share is never held back.
+//   - The delay is one that most of the network has reported. Silence, of polls or of receipts, holds nothing back for long.
+//   - A producer that takes under half of an equal share is never held back by that delay.
 package window
 
 import (
@@ -17,6 +19,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -32,6 +35,10 @@ const (
 	// The network is polled every pollEvery, until least bytes can no longer have been in its queue for pollFor.
 	// An answer stands for as long.
 	pollEvery, pollFor = 200 * time.Millisecond, time.Second
+	// turns is how often a block and its receipt wait for a processor: at a relay, at the receiver and here.
+	turns = 3
+	// A block waits for the write under way and for its own, and a new segment takes two syncs more.
+	batchSyncs = 4
 	// fall is the most by which the delay drops from one poll to the next. More lets the waiting blocks out in one burst.
 	fall = pollEvery / 4
 )
@@ -40,7 +47,10 @@ const (
 type Window struct {
 	// Majority returns whom to poll, and how many of them would be most of the network. Set it before the first push.
 	Majority func() (peers []*peer.Peer, most int)
+	// Opened, if set, is called when a block has arrived, so that another may be let through.
+	Opened func()
 
+	lag    *peer.NeighbourLag
 	env    *env.Env
 	uplink uplink.Sender
 	poll   *env.Timer
@@ -49,7 +59,12 @@ type Window struct {
 	modest int // bytes in memory's time: half of an equal share
 
 	pushed, carried tally
+	latest          pushed // until its receipts are asked for
+	inFlight        inFlight
 }
+
+// Load is some blocks.
+type Load struct{ Blocks, Bytes int }
 
 // report is what a peer has last said of its queue.
 type report struct {
@@ -58,14 +73,39 @@ type report struct {
 }
 
 // New returns an open window.
-func New(e *env.Env, sender uplink.Sender) *Window {
-	w := &Window{env: e, uplink: sender}
+func New(e *env.Env, sender uplink.Sender, lag *peer.NeighbourLag) *Window {
+	w := &Window{env: e, uplink: sender, lag: lag}
 	w.poll = e.NewTimer(w.review)
 	return w
 }
 
-// Full reports whether a new block has to wait, behind so many bytes that are about to be pushed.
-func (w *Window) Full(following int) bool {
+// Full reports whether a new block has to wait, behind some that are about to be pushed.
+func (w *Window) Full(next Load) bool {
+	return w.inFlight.full(w.env.Now(), next, w.starved()) || w.fillsQueue(next.Bytes)
+}
+
+// Interval returns the recent time from one of this node's blocks to the next.
+func (w *Window) Interval() time.Duration {
+	now := w.env.Now()
+	recent := w.pushed.after(now - memory)
+	if len(recent) == 0 {
+		return memory
+	}
+	return (now - recent[0].at) / time.Duration(len(recent))
+}
+
+// Wrote tells the least that a write takes on this node's disk, as its event loop sees it.
+func (w *Window) Wrote(least time.Duration) { w.inFlight.write = max(0, least-w.starved()) }
+
+// Queued returns how much of a block's wait for this node is a queue. A slow sync makes it wait for a batch, and limits no rate.
+func (w *Window) Queued(wait time.Duration) time.Duration {
+	return max(0, wait-batchSyncs*w.inFlight.write)
+}
+
+func (w *Window) starved() time.Duration { return turns * w.lag.SchedDelay() }
+
+// fillsQueue reports whether the node has its share of the queue that the network reports.
+func (w *Window) fillsQueue(following int) bool {
 	if w.delay < target/2 {
 		return false
 	}
@@ -75,9 +115,25 @@ func (w *Window) Full(following int) bool {
 }
 
 // Pushed counts a block of this node's own that begins to leave.
-func (w *Window) Pushed(producer ident.Key, bytes int) {
-	w.pushed.add(w.env.Now(), producer, bytes)
+func (w *Window) Pushed(h *block.Header, bytes int) {
+	w.pushed.add(w.env.Now(), h.Producer, bytes)
+	w.latest = pushed{ref: h.Ref(), producer: h.Producer, at: w.env.Now(), cost: bytes + blockCost}
 	w.poll.Within(pollEvery)
+}
+
+// Asked names a random sample of the network that was asked for receipts. If the block has just been pushed, it is in flight until those come.
+func (w *Window) Asked(ref block.Ref, sample []*peer.Peer) {
+	if b := w.latest; b.ref == ref && len(sample) > 1 { // one peer is never most of the network
+		b.silent, b.spare, w.latest = slices.Clone(sample), len(sample)/2, pushed{}
+		w.inFlight.add(&b)
+	}
+}
+
+// Receipt takes a peer's word that it has saved a block and its predecessors.
+func (w *Window) Receipt(from *peer.Peer, ref block.Ref) {
+	if w.inFlight.receipt(w.env.Now(), from, ref, w.delay, w.starved()) && w.Opened != nil {
+		w.Opened()
+	}
 }
 
 // Saved counts a block of any producer that has been saved at some age.

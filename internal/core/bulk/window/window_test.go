@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/nettest"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -24,7 +25,7 @@ type rig struct {
 
 func newRig(reporting int) *rig {
 	r := &rig{reporting: reporting}
-	r.Window = New(r.host.Boot(nettest.New(time.Second), nettest.Process{}), r)
+	r.Window = New(r.host.Boot(nettest.New(time.Second), nettest.Process{}), r, nil)
 	var peers []*peer.Peer
 	for i := range 7 {
 		peers = append(peers, &peer.Peer{Key: ident.Key{byte(i)}})
@@ -43,9 +44,9 @@ func (r *rig) Send(to *peer.Peer, _ wire.Class, _ wire.Message) bool {
 // offer has ten blocks a second wanted, beside another producer's, and returns how many the window let through.
 func (r *rig) offer(seconds, othersBytes int) (pushed int) {
 	for range 10 * seconds {
-		if !r.Full(0) {
+		if !r.Full(Load{}) {
 			pushed++
-			r.Pushed(ident.Key{1}, size)
+			r.Pushed(&block.Header{Producer: ident.Key{1}}, size)
 			r.Saved(ident.Key{1}, size, 0)
 		}
 		r.Saved(ident.Key{2}, othersBytes, 0)
@@ -87,9 +88,9 @@ func TestAnIdleProducerPollsNobody(t *testing.T) {
 	r.offer(2, 0)
 	r.host.Drive(2*memory, func() bool { return false })
 	r.polls = 0
-	r.Pushed(ident.Key{1}, least/2)
-	if r.host.Drive(memory, func() bool { return false }); r.polls > 0 || r.Full(0) {
-		t.Errorf("%d polls were sent, and the window is full: %v", r.polls, r.Full(0))
+	r.Pushed(&block.Header{Producer: ident.Key{1}}, least/2)
+	if r.host.Drive(memory, func() bool { return false }); r.polls > 0 || r.Full(Load{}) {
+		t.Errorf("%d polls were sent, and the window is full: %v", r.polls, r.Full(Load{}))
 	}
 }
 

@@ -22,6 +22,10 @@ const (
 	// crowdedSchedDelay is the scheduling delay from which processors are short.
 	crowdedSchedDelay = 20 * time.Millisecond
 
+	// Blocks that follow each other within announceTogether are told to the same few peers, in shared datagrams.
+	// More saves packets, and leaves a node that the push has missed waiting for longer.
+	announceTogether = 50 * time.Millisecond
+
 	maxAnnouncements = 512
 	maxAnnouncers    = 4
 	// headerGrace is how long a push has to bring the header of an announced block.
@@ -56,6 +60,9 @@ type announcements struct {
 	byRef map[block.Ref]*announcement
 	order []*announcement
 	sent  env.Bucket // the bytes of this node's own
+	// told has the few peers that were drawn at toldAt.
+	told   []*peer.Peer
+	toldAt env.Time
 }
 
 // audienceOf returns whom to tell that an awaited block is saved. Where this node had to pull, its neighbours probably
@@ -69,23 +76,43 @@ func (ws *Wants) audienceOf(w *Want) audience {
 
 // announce says that this node has saved a block. late says that its push is over.
 func (ws *Wants) announce(ref block.Ref, late bool, to audience) {
-	have, near := &wire.Have{Block: ref, Late: late}, ws.node.Neighbours()
-	up, _ := ws.node.Uplink.Rates()
-	rate, cost := max(up*announceShare, minAnnounce), min(len(near), to.near)*uplink.WireSize(have)
-	if !ws.announcements.sent.Take(ws.node.Now(), float64(cost), rate, rate) {
-		to.near = few.near
-	}
-	if len(near) > to.near {
-		near = ws.node.Sample(near, to.near, nil)
-	}
-	for _, p := range slices.Concat(near, ws.node.Table.Private()) {
+	have, a, now := &wire.Have{Block: ref, Late: late}, &ws.announcements, ws.node.Now()
+	for _, p := range ws.node.Table.Private() {
 		ws.node.Uplink.Send(p, wire.Control, have)
 	}
+	if left := a.toldAt + announceTogether - now; to == few && left > 0 && a.told != nil {
+		for _, p := range a.told {
+			ws.node.Uplink.Piggyback(p, left, func() wire.Message { return have })
+		}
+		return
+	}
+	told := ws.drawAudience(to, uplink.WireSize(have))
+	for _, p := range told {
+		ws.node.Uplink.Send(p, wire.Control, have)
+	}
+	if to == few {
+		a.told, a.toldAt = told, now
+	}
+}
+
+// drawAudience returns whom to tell, with a message of so many bytes.
+func (ws *Wants) drawAudience(to audience, bytes int) []*peer.Peer {
+	told := ws.node.Neighbours()
+	up, _ := ws.node.Uplink.Rates()
+	rate := max(up*announceShare, minAnnounce)
+	if !ws.announcements.sent.Take(ws.node.Now(), float64(min(len(told), to.near)*bytes), rate, rate) {
+		to.near = few.near
+	}
+	if len(told) > to.near {
+		told = ws.node.Sample(told, to.near, nil)
+	}
+	told = slices.Clone(told)
 	for range to.far {
 		if p := ws.node.FarContact(); p != nil {
-			ws.node.Uplink.Send(p, wire.Control, have)
+			told = append(told, p)
 		}
 	}
+	return told
 }
 
 // OnHave takes a peer's announcement of a block.

@@ -56,6 +56,9 @@ func (a Allowance) pay(now env.Time, price Allowance, limits network.Limits, bur
 	return a, a.within(now, price, limits, burst)
 }
 
+// Excess returns how long it takes until the allowance is no more than OwnBurst ahead.
+func (a Allowance) Excess(now env.Time) time.Duration { return max(a.blocks, a.bytes) - now - OwnBurst }
+
 // Before undoes After.
 func (a Allowance) Before(size uint32, limits network.Limits) Allowance {
 	return a.minus(Price(size, limits))

@@ -3,6 +3,7 @@ package publish
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -27,6 +28,16 @@ type TooLargeError struct{ Limit int }
 func (e *TooLargeError) Error() string {
 	return fmt.Sprintf("a block holds at most %d bytes, which is the network file's max_block_bytes", e.Limit)
 }
+
+// BusyError refuses a draft for now. Its cause is ErrBusy, ErrWithdrawn or ErrRate.
+type BusyError struct {
+	RetryAfter time.Duration
+	cause      error
+}
+
+func (e *BusyError) Error() string { return e.cause.Error() }
+
+func (e *BusyError) Unwrap() error { return e.cause }
 
 // ErrExpired ends the wait for a block that this node has saved.
 var ErrExpired = errors.New("the block cannot be confirmed: its number has left retention at the peers")

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
+	"github.com/larkcast/larkcast/internal/core/bulk/window"
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -25,8 +26,8 @@ const smallGroup = 16
 //
 // A signer that is called takes one block at a time. It may keep a record, and then each number that it has signed for
 // a save that failed would need a replacement.
-func (ks *Keys) group(p *publisher) []*draft {
-	n, bytes, rate := 0, 0, p.rate
+func (ks *Keys) group(p *publisher, held func(following window.Load) bool) []*draft {
+	n, bytes, rate, leaving := 0, 0, p.rate, ks.leaving(p)
 	half := (len(p.drafts) + len(p.pending) + 1) / 2
 	for ; n < min(len(p.drafts), max(half, smallGroup)); n++ {
 		d, within := p.drafts[n], true
@@ -35,18 +36,18 @@ func (ks *Keys) group(p *publisher) []*draft {
 		}
 		// One with the same content may be a retry, which only the outcome of the earlier one can tell.
 		same := func(earlier *draft) bool { return earlier.hash == d.hash && earlier.Label == d.Label }
-		fits := within && bytes < ks.saver.BatchBytes() && len(d.Body) <= ks.node.Network.MaxBlockBytes && len(p.pending)+n < maxPending && !ks.linksBusy(bytes)
+		fits := within && bytes < ks.saver.BatchBytes() && len(d.Body) <= ks.node.Network.MaxBlockBytes && len(p.pending)+n < maxPending && !held(leaving)
 		if n > 0 && (p.InMemory() == nil || d.state != coded || d.Replace || !fits || slices.ContainsFunc(p.drafts[:n], same)) {
 			break
 		}
-		bytes += len(d.Body)
+		bytes, leaving.Blocks, leaving.Bytes = bytes+len(d.Body), leaving.Blocks+1, leaving.Bytes+len(d.Body)
 	}
 	return slices.Clone(p.drafts[:n])
 }
 
 // signGroup signs the drafts that follow a key's first, which is signed, and returns all that are to be saved together.
 func (ks *Keys) signGroup(p *publisher, l *logs.Log) []*draft {
-	group := ks.group(p)
+	group := ks.group(p, ks.networkBusy)
 	for i, d := range group[1:] {
 		before := group[i].header
 		seq := before.Seq + 1
@@ -82,6 +83,7 @@ func (ks *Keys) originate(p *publisher, l *logs.Log, group []*draft, restored *s
 				ks.letOut(p, l, d, restored)
 			}
 		}
+		ks.served(p)
 		ks.publishNext()
 	})
 }

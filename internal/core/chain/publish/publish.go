@@ -42,15 +42,18 @@ type Keys struct {
 	readiness *readiness.Tracker
 	upkeep    Upkeep
 
-	keys     []*publisher
-	drafts   int
-	bytes    int      // of the drafts
-	encoded  int      // of those beyond queued
-	unsent   float64  // bytes that the unconfirmed blocks were taken to need at unsentAt
-	unsentAt env.Time // see drainUnsent
-	question uint32   // names the latest question to sentries about a key; never zero once one is asked
-	resume   *env.Timer
-	retry    *env.Timer
+	keys       []*publisher
+	waiting    []*publisher // those with drafts, by how long ago each last had a block saved
+	held       env.Time     // when a draft was last found waiting for the links or the window, or zero
+	overloaded bool         // a draft has been refused for the queue, and drafts are still being held
+	drafts     int
+	bytes      int      // of the drafts
+	encoded    int      // of those beyond queued
+	unsent     float64  // bytes that the unconfirmed blocks were taken to need at unsentAt
+	unsentAt   env.Time // see drainUnsent
+	question   uint32   // names the latest question to sentries about a key; never zero once one is asked
+	resume     *env.Timer
+	retry      *env.Timer
 	// confirmedEarlier has, for some keys, the highest block that an earlier run reported as confirmed.
 	confirmedEarlier map[ident.Key]store.Position
 }
@@ -84,6 +87,7 @@ func (ks *Keys) Connect(
 	ks.logs, ks.limiter, ks.wants, ks.saver, ks.heads = logs, limiter, wants, saver, heads
 	ks.memory, ks.bases, ks.endings, ks.receipts, ks.records = memory, bases, endings, receipts, records
 	ks.readiness, ks.upkeep = readiness, upkeep
+	ks.node.Bulk.Window.Opened = ks.opened
 }
 
 // publisher is one signing key.

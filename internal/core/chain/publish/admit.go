@@ -1,0 +1,128 @@
+package publish
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/bulk/window"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// Overload reaches the caller in two steps. Drafts wait, unsigned, for the uplink and the window, and keys take turns there.
+// A key whose queue no longer drains then has its new drafts refused, before they cost anything.
+
+const (
+	maxDrafts     = 256
+	maxDraftBytes = 2 * block.MaxSize
+	// Drafts may queue for the network for surgeWait, so that a surge is taken whole. Once one has not fitted, a long queue is
+	// only delay, and standingWait keeps the window supplied. That lasts until no draft has been held for surgeWait.
+	surgeWait, standingWait = 6 * time.Second, 500 * time.Millisecond
+	// A draft may always wait behind fewDrafts others, however long each takes.
+	fewDrafts = 4
+	// A draft waits while earlier blocks need the uplink for over pushAhead, or a burst would make all its
+	// blocks late together. On a fast link it is pushAheadBytes that bounds the pushes in memory. At most
+	// pushCopies copies of each count, so that the blocks which the node relays do not hold its own back.
+	pushCopies     = 2.5
+	pushAhead      = time.Second
+	pushAheadBytes = pushCopies * block.MaxSize
+	// recheck is how often a draft that is held is looked at, unless a receipt comes first.
+	recheck = pushAhead / 20
+)
+
+// Admits returns why a key's next draft of so many bytes would be refused at once, or nil.
+func (ks *Keys) Admits(producer ident.Key, size int) error {
+	if err := ks.MayPublish(producer); err != nil {
+		return err
+	}
+	p, longest := ks.publisher(producer), surgeWait
+	if ks.overloaded = ks.overloaded && ks.holds(surgeWait); ks.overloaded {
+		longest = standingWait
+	}
+	// One key's queue shuts out no other key.
+	full := len(p.drafts) > 0 && (ks.drafts >= maxDrafts || ks.bytes+size > maxDraftBytes)
+	if full || ks.holds(longest) && ks.ahead(p) > fewDrafts && ks.expectedWait(p) > longest {
+		ks.overloaded = true
+		return ks.busy(p, ErrBusy)
+	}
+	return nil
+}
+
+// ahead returns how many drafts would have their turns before a key's next, if as many other keys go on waiting.
+func (ks *Keys) ahead(p *publisher) int {
+	others := local.Count(ks.waiting, func(other *publisher) bool { return other != p && len(other.drafts) > 0 })
+	return len(p.drafts) + others*(len(p.drafts)+1)
+}
+
+func (ks *Keys) expectedWait(p *publisher) time.Duration {
+	return time.Duration(ks.ahead(p)) * ks.node.Bulk.Window.Interval()
+}
+
+// busy refuses a draft for the queue before it.
+func (ks *Keys) busy(p *publisher, cause error) error {
+	return &BusyError{min(max(recheck, ks.expectedWait(p)), surgeWait), cause}
+}
+
+// holds reports whether a draft has waited for the network within some time.
+func (ks *Keys) holds(within time.Duration) bool {
+	return ks.held != 0 && ks.node.Now()-ks.held <= within
+}
+
+// opened runs when the window may have room.
+func (ks *Keys) opened() {
+	if ks.holds(recheck) {
+		ks.resume.Within(0)
+	}
+}
+
+// waitsForNetwork reports whether a key's first draft has to. It is then looked at again.
+func (ks *Keys) waitsForNetwork(p *publisher) bool {
+	if !ks.networkBusy(ks.leaving(p)) {
+		return false
+	}
+	ks.held = ks.node.Now()
+	ks.resume.Within(recheck)
+	return true
+}
+
+// leaving returns the drafts of the other keys that have been let through, and are not pushed yet.
+func (ks *Keys) leaving(besides *publisher) (load window.Load) {
+	for _, p := range ks.waiting {
+		for _, d := range p.drafts {
+			if p == besides || d.state < signing || d.header == nil {
+				break
+			}
+			load.Blocks, load.Bytes = load.Blocks+1, load.Bytes+len(d.Body)
+		}
+	}
+	return load
+}
+
+// served sends a key to the end of the line.
+func (ks *Keys) served(p *publisher) {
+	ks.waiting = append(slices.DeleteFunc(ks.waiting, func(other *publisher) bool { return other == p }), p)
+}
+
+// networkBusy reports whether earlier blocks, with some that are about to follow, take so much of the uplink or the
+// network that a new one has to wait. A node that is cut off knows only the rate at which the few that
+// are left receive, which says nothing of its uplink.
+func (ks *Keys) networkBusy(following window.Load) bool {
+	up, _ := ks.node.Uplink.Rates()
+	more := pushCopies * float64(following.Bytes)
+	slow := ks.drainUnsent()+uplink.Duration(int(more), up) > pushAhead && !ks.memory.CutOff()
+	return slow || ks.unsent+more > pushAheadBytes || ks.node.Bulk.Window.Full(following)
+}
+
+// drainUnsent returns how much longer the unconfirmed blocks need the uplink, at its present rate.
+// That is never more than really waits there.
+func (ks *Keys) drainUnsent() time.Duration {
+	now := ks.node.Now()
+	up, _ := ks.node.Uplink.Rates()
+	ks.unsent = max(0, ks.unsent-up*(now-ks.unsentAt).Seconds())
+	ks.unsent = min(ks.unsent, float64(ks.node.Uplink.Backlog(wire.Live)))
+	ks.unsentAt = now
+	return uplink.Duration(int(ks.unsent), up)
+}

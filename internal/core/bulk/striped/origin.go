@@ -48,7 +48,7 @@ func (s *strategy) pushOwn(h *block.Header, coded *shred.Coded, list *listing.Co
 	}
 	f := s.start(assembly.Of(h, &shred.Body{Tree: coded.Tree}), true)
 	f.age = uint8(min(math.Ceil(age.Seconds()), math.MaxUint8))
-	f.saved = true
+	f.saved, s.publishes = true, true
 	if list != nil {
 		s.Env.Count("lists_published")
 		f.adopt(s.finder.Own(h, list))

@@ -78,15 +78,11 @@ func (n *node) worth(p *peer.Peer) float64 {
 	return 1
 }
 
-// enter records the stripes that a neighbour should have pushed, and those that it has.
-func (n *node) enter(p *peer.Peer, due float64, pushed int) {
-	if due == 0 && n.standings.accounts.Find(p) == nil {
-		return
-	}
-	a := n.standings.accounts.Of(p)
-	a.debt = min(max(0, a.debt+due-float64(paidPerStripe*pushed)), freeDebt+mostHalvings)
-	if now := n.Env.Now(); pushed == 0 && a.debt > freeDebt && now-p.Heard > stall {
-		p.Missed(now) // if it is dead, the last hop is spared its copy
+// enter changes a neighbour's debt.
+func (n *node) enter(p *peer.Peer, stripes float64) {
+	if stripes > 0 || n.standings.accounts.Find(p) != nil {
+		a := n.standings.accounts.Of(p)
+		a.debt = min(max(0, a.debt+stripes), freeDebt+mostHalvings)
 	}
 }
 

@@ -2,9 +2,10 @@ package striped
 
 import (
 	"slices"
+	"time"
 
-	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // Stripes leave the producer in order. So one that is still missing long after later ones have come is lost, and a node need not
@@ -29,7 +30,7 @@ type front struct {
 
 // due is a relay's share of the last hop.
 type due struct {
-	*peer.Peer
+	*member
 	share float64
 }
 
@@ -45,7 +46,7 @@ func (f *flight) noteBrought(by *member, index int) {
 	if s.via[index] = by; index < s.judged {
 		s.came++
 		s.recent = min(1, s.recent+1.0/sampleStripes)
-		f.enter(by.Peer, 0, 1)
+		by.owed -= paidPerStripe
 	}
 	if f.review.done || f.seen[index] != asLeaf {
 		return
@@ -65,6 +66,7 @@ func (f *flight) noteBrought(by *member, index int) {
 	planned := float64(f.pushed) * float64(now-f.first-f.farRoundTrips(frontSpread)) / float64(max(f.plan().time, tick))
 	if overdue = min(overdue, int(planned), max(f.pushed, f.reach)); overdue >= s.judged+sampleStripes && f.collecting() {
 		f.judgeUpTo(overdue)
+		f.settleAccounts()
 		f.topUpAhead()
 	}
 }
@@ -75,29 +77,64 @@ func (f *flight) judgeUpTo(end int) {
 	if end <= s.judged {
 		return
 	}
-	stripes, came, brought := s.via[s.judged:end], 0, map[*peer.Peer]int{}
-	for _, m := range stripes {
+	came := 0
+	for _, m := range s.via[s.judged:end] {
 		if m != nil {
 			came++
-			brought[m.Peer]++
+			m.owed -= paidPerStripe
 		}
 	}
-	yield := float64(came) / float64(len(stripes))
+	yield := float64(came) / float64(end-s.judged)
 	s.judged, s.came, s.recent = end, s.came+came, (s.recent+yield)/2
-	short := yield < calmYield && !f.crowded() && !f.saturated()
-	if short && s.dues == nil {
-		s.dues = f.dues()
-	}
-	if short {
+	if yield < calmYield && !f.crowded() && !f.saturated() {
+		if s.dues == nil {
+			s.dues = f.dues()
+		}
 		for _, d := range s.dues {
-			f.enter(d.Peer, d.share*float64(came), brought[d.Peer])
-			delete(brought, d.Peer)
+			d.owed += d.share * float64(came)
 		}
 	}
-	for p, stripes := range brought {
-		f.enter(p, 0, stripes)
+}
+
+// settleAccounts enters what the neighbours owe for this block. The stripes of a far one may have had to go there and back, so
+// it has that much longer.
+func (f *flight) settleAccounts() {
+	var wait time.Duration
+	for _, p := range f.neighbours() {
+		m := f.members[p]
+		if m == nil {
+			continue
+		}
+		if left := f.first + p.RTT + f.farRoundTrips(pathSpread) - f.Env.Now(); left > 0 && m.owed > 0 {
+			wait = max(wait, left)
+			continue
+		}
+		if m.unchecked { // which proves no work, nor that it has done none
+			m.owed = min(0, m.owed)
+		}
+		if f.enter(p, m.owed); m.owed > 0 && f.worth(p) < 1 {
+			f.probe(m)
+		}
+		m.owed = 0
 	}
-	f.considerInquiry()
+	if f.considerInquiry(); wait > 0 && f.review.done {
+		f.Env.After(wait, f.settleAccounts)
+	}
+}
+
+// probe asks a member that is idle and silent for a sign of life. If it is dead, the last hop is spared its copy.
+func (f *flight) probe(m *member) {
+	sent := f.Env.Now()
+	if m.probed || sent-m.Heard < stall || m.Suspect() {
+		return
+	}
+	m.probed = true
+	f.Uplink.Send(m.Peer, wire.Control, &wire.Audit{Block: f.ref})
+	f.Env.After(m.Timeout()+tick, func() {
+		if m.Heard <= sent {
+			m.Missed(f.Env.Now())
+		}
+	})
 }
 
 // dues returns the shares that senders are likely to give the neighbourhood's other relays.
@@ -105,8 +142,8 @@ func (f *flight) dues() []due {
 	now, total := f.Env.Now(), 0.0
 	dues := make([]due, 0, len(f.neighbours()))
 	for _, p := range f.neighbours() {
-		if m := f.members[p]; p.Reachable && p.Key != f.header.Producer && (m == nil || !m.producer) {
-			d := due{p, f.lastHopWeight(f.believed(p)) * p.Score(now) * p.Score(now) * p.Promptness() * f.worth(p)}
+		if m := f.member(p); p.Reachable && p.Key != f.header.Producer && !m.producer {
+			d := due{m, f.lastHopWeight(f.believed(p)) * p.Score(now) * p.Score(now) * p.Promptness() * f.worth(p)}
 			dues, total = append(dues, d), total+d.share
 		}
 	}

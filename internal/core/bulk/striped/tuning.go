@@ -21,8 +21,6 @@ const (
 	// ample is the time in which an uplink sends one block, at which a last-hop relay's weight is half of what is
 	// proportional. More spreads the work over more nodes, and slower ones.
 	ample = 15 * time.Millisecond
-	// mostBelieved is the most of a claimed uplink that counts for any block: about what one node's processors send.
-	mostBelieved = 4000.0 * wire.Mbit
 	// firstDelegates is the fewest among which a producer shares the pushed stripes. Fewer stakes more on each.
 	firstDelegates = 9
 	// leastSpare is the fewest spare stripes with which the pushed ones go to few relays: two for each relay that a neighbourhood

@@ -11,6 +11,9 @@ import (
 // BelievedKbit caps what a peer gains by claiming a fast uplink.
 const BelievedKbit = 1_000_000
 
+// MostBelievedKbit is that cap for the widest blocks.
+const MostBelievedKbit = 10_000_000
+
 // Tuning of the classes' records.
 const (
 	// recentHalfLife is the memory in which a sudden change must show. Shorter notices it with fewer
@@ -31,10 +34,10 @@ type Class struct {
 }
 
 // Classes holds a class for each power of two of Mbit/s. The zero value believes every claim.
-type Classes [11]Class
+type Classes [15]Class
 
 // Of returns the class of a claimed uplink.
-func (cs *Classes) Of(upKbit uint32) *Class { return &cs[bits.Len32(min(upKbit, BelievedKbit)/1000)] }
+func (cs *Classes) Of(upKbit uint32) *Class { return &cs[bits.Len32(min(upKbit, MostBelievedKbit)/1000)] }
 
 // tally counts pieces of work, and forgets them gradually.
 type tally struct {

@@ -14,6 +14,9 @@ const PassedBlocks Features = 1 << 1
 // WideBlocks says that the node takes headers of version 3, and blocks of up to 32 MiB.
 const WideBlocks Features = 1 << 2
 
+// ServesSibling says that the node takes a handoff for SiblingMembers.
+const ServesSibling Features = 1 << 3
+
 // Abilities is what a node understands. Each side of a handshake sends its own. It grows as a message does.
 type Abilities struct {
 	// Types has bit t%8 of byte t/8 set if the node reads messages of type t.
@@ -37,7 +40,7 @@ func Oldest() Abilities {
 
 // Own returns this release's Abilities.
 func Own() Abilities {
-	a := Abilities{Features: SaltedPrints | PassedBlocks | WideBlocks}
+	a := Abilities{Features: SaltedPrints | PassedBlocks | WideBlocks | ServesSibling}
 	for t, known := range blank {
 		if known != nil {
 			a.Types[t/8] |= 1 << (t % 8)

@@ -38,7 +38,7 @@ type Proof struct {
 	Parity *ParitySig
 }
 
-// Audience narrows the subtree of a handoff to a member behind NAT. One that is unknown is read as AllMembers.
+// Audience narrows the subtree of a handoff to a member behind NAT, or moves it. One that is unknown is read as AllMembers.
 type Audience uint8
 
 // The audiences.
@@ -46,6 +46,7 @@ const (
 	AllMembers       Audience = iota
 	MembersBehindNAT          // those that the receiver has a session with
 	ReachableMembers
+	SiblingMembers // the reachable ones of the subtree beside it; only for a peer that has ServesSibling
 )
 
 // Manifest goes ahead of a stripe's shreds.
@@ -148,7 +149,7 @@ func (m *Manifest) code(c *coder) {
 	u8(c, &m.Redirects)
 	u16(c, &m.Shreds)
 	u8(c, &m.Age)
-	enum(c, &m.Audience, ReachableMembers, AllMembers)
+	enum(c, &m.Audience, SiblingMembers, AllMembers)
 	m.Stamp.code(c)
 	if c.direction == reading {
 		m.Proof = new(Proof)

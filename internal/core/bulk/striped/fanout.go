@@ -27,6 +27,7 @@ const (
 // both claim a link. If that delegate fails, the relay pushes after all. So coverage depends on no punch.
 type fanOut struct {
 	groups []*group
+	help   help
 	// time is how long the last hop takes if every relay does its share.
 	time time.Duration
 }
@@ -111,6 +112,7 @@ func (f *flight) plan() *fanOut {
 	// Stripes beyond a wide push stand in for lost ones, and the silent are not pushed to.
 	all := float64(members * min(pushed, advice{push: widePush}.stripes(f.layout)) * f.stripeBytes())
 	bound, detour := usableBound*f.boundShare()*beta*size*float64(f.router.Buckets(f.Table.Depth())), f.farRoundTrips(0.5)
+	f.fan.help = f.siblingHelp(all)
 	try := func(step int) (inTime, spread bool) {
 		f.fan.time = time.Duration(step) * planStep
 		left, relays := all, min(working, float64(pushed))
@@ -121,7 +123,10 @@ func (f *flight) plan() *fanOut {
 		for _, up := range uplinks {
 			left -= min(up*f.fan.time.Seconds(), bound)
 		}
-		return left <= 0, all <= (beta+1)*size*relays
+		// The longer a push, the less of a stripe's detour shows at its end.
+		helped := min(max(0, left), mostHelped*all, f.fan.help.spare(f.fan.time-time.Duration(xVal("det", 1)*float64(detour)/math.Sqrt(f.width())), bound))
+		f.fan.help.share = helped / max(1, all)
+		return left <= helped, all <= (beta+1)*size*relays
 	}
 	// Where even the longest time does not meet a condition, no more is asked for than time can give.
 	steps := int(longestPlan / planStep)
@@ -185,6 +190,9 @@ func (f *flight) divide(d *duty, step *route.Step, depth int) (*route.Step, []*t
 		})
 		direct = slices.Delete(direct, first+len(left), end)
 		handoffs = append(handoffs, &transfer{duty: d, cell: g.Cell, cover: c})
+	}
+	if t := f.helped(d, direct); t != nil && depth == f.Table.Depth() {
+		direct, handoffs = slices.DeleteFunc(slices.Clone(direct), func(p *peer.Peer) bool { return p.Reachable }), append(handoffs, t)
 	}
 	return &route.Step{Members: direct, Next: route.Done}, handoffs
 }

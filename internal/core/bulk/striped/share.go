@@ -28,6 +28,8 @@ func (n *node) trusts(l block.Layout) bool {
 		!n.advisor.slow && !n.crowded() && !n.congested() && !n.Uplink.Congestion().Limited
 }
 
+func (f *flight) manySpare() bool { return f.layout.Stripes()-advice{push: widePush}.stripes(f.layout) >= leastSpare }
+
 // shares returns the bytes that each relay of a cell can pass on by the deadline.
 func (f *flight) shares(cell route.Cell, tried []*peer.Peer) func(*peer.Peer) float64 {
 	now, last := f.Env.Now(), cell.Last()

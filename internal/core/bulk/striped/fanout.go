@@ -94,7 +94,7 @@ func (f *flight) plan() *fanOut {
 			linked = append(linked, p)
 		case !p.Reachable:
 			unlinked = append(unlinked, p)
-		case p.Usable(now):
+		case p.Usable(now) && !f.producing(p):
 			uplinks = append(uplinks, f.believed(p)*p.Score(now)*f.worth(p))
 			working += p.Score(now)
 		}

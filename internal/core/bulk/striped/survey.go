@@ -11,6 +11,9 @@ import (
 // Stripes leave the producer in order. So one that is still missing long after later ones have come is lost, and a node need not
 // wait for the push to end to know how it fares, nor which relays have brought their share. See journal/idle-relays.md.
 
+// mostMissing is the share of the stripes that long paths and queues explain. Less draws inquiries on a calm network.
+const mostMissing = 0.2
+
 // survey follows the front of a push, and judges the stripes behind it.
 type survey struct {
 	fronts []front // those that are not overdue yet, in order
@@ -77,16 +80,19 @@ func (f *flight) judgeUpTo(end int) {
 	if end <= s.judged {
 		return
 	}
-	came := 0
-	for _, m := range s.via[s.judged:end] {
-		if m != nil {
+	came, missing := 0, 0
+	for i := s.judged; i < end; i++ {
+		if m := s.via[i]; m != nil {
 			came++
 			m.owed -= paidPerStripe
+		} else if f.seen[i] == unseen {
+			missing++
 		}
 	}
+	short := float64(missing) > mostMissing*float64(end-s.judged)
 	yield := float64(came) / float64(end-s.judged)
 	s.judged, s.came, s.recent = end, s.came+came, (s.recent+yield)/2
-	if yield < calmYield && !f.crowded() && !f.saturated() {
+	if short && !f.crowded() && !f.saturated() {
 		if s.dues == nil {
 			s.dues = f.dues()
 		}

@@ -124,7 +124,7 @@ func (f *flight) plan() *fanOut {
 			left -= min(up*f.fan.time.Seconds(), bound)
 		}
 		// The longer a push, the less of a stripe's detour shows at its end.
-		helped := min(max(0, left), mostHelped*all, f.fan.help.spare(f.fan.time-time.Duration(xVal("det", 1)*float64(detour)/math.Sqrt(f.width())), bound))
+		helped := min(max(0, left), mostHelped*all, f.fan.help.spare(f.fan.time-time.Duration(float64(detour)/math.Sqrt(width(f.layout))), bound))
 		f.fan.help.share = helped / max(1, all)
 		return left <= helped, all <= (beta+1)*size*relays
 	}

@@ -23,12 +23,14 @@ func (f *flight) trusting() bool { return f.trusted && f.reach == 0 }
 // trusts reports whether recent pushes have come whole and on time, through relays that still answer.
 // The spare stripes must be enough to reach most other relays, or the mean would rest on the few that push.
 func (n *node) trusts(l block.Layout) bool {
-	spare := l.Stripes() - advice{push: widePush}.stripes(l)
-	return spare >= leastSpare && n.Table.Depth() > 0 && n.advisor.yield >= calmYield && n.distrust() <= calmDistrust &&
+	return manySpare(l) && n.Table.Depth() > 0 && n.advisor.yield >= calmYield && n.distrust() <= calmDistrust &&
 		!n.advisor.slow && !n.crowded() && !n.congested() && !n.Uplink.Congestion().Limited
 }
 
-func (f *flight) manySpare() bool { return f.layout.Stripes()-advice{push: widePush}.stripes(f.layout) >= leastSpare }
+// manySpare reports whether a block's spare stripes are enough to reach most relays.
+func manySpare(l block.Layout) bool {
+	return l.Stripes()-advice{push: widePush}.stripes(l) >= leastSpare
+}
 
 // shares returns the bytes that each relay of a cell can pass on by the deadline.
 func (f *flight) shares(cell route.Cell, tried []*peer.Peer) func(*peer.Peer) float64 {
@@ -59,7 +61,7 @@ func (f *flight) shares(cell route.Cell, tried []*peer.Peer) func(*peer.Peer) fl
 	share := func(p *peer.Peer, deadlineMs int) float64 {
 		up := f.believed(p)
 		if !last {
-			up = min(up, upperUplink*f.width())
+			up = min(up, upperUplink*width(f.layout))
 		}
 		if bytes := up * (time.Duration(deadlineMs)*time.Millisecond - p.RTT/2).Seconds(); bytes >= stripe {
 			return min(bytes, most)

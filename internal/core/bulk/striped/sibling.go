@@ -34,7 +34,7 @@ type help struct {
 // siblingHelp returns what the sibling has to offer, if this neighbourhood's last hop takes so many bytes.
 func (f *flight) siblingHelp(lastHop float64) help {
 	now, depth := f.Env.Now(), f.Table.Depth()
-	if depth == 0 || f.list != nil || !f.Table.Reachable() || xOn("nohelp") {
+	if depth == 0 || f.list != nil || !f.Table.Reachable() {
 		return help{}
 	}
 	own, sibling := f.router.Cell(f.id.Subtree(depth)), f.router.Cell(f.id.Bucket(depth-1))

@@ -120,7 +120,7 @@ func (f *flight) considerInquiry() {
 
 // noteHandoff has a busy sender inquire by itself. A producer sees no neighbour's work in its own block.
 func (f *flight) noteHandoff() {
-	if s := &f.standings; f.width() > 1 {
+	if s := &f.standings; width(f.layout) > 1 {
 		if s.handoffs++; s.handoffs >= inquiryWorth {
 			s.timer.Within(s.asked + f.farRoundTrips(1) - f.Env.Now())
 		}

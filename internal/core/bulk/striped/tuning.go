@@ -37,6 +37,8 @@ const (
 	leanPush = 1.05
 	// widePush is the least that is asked for after a sign of a fault. It also makes up for the stripes on the longest paths.
 	widePush = 1.2
+	// The surplus shrinks by this power of a block's width, since a long push is topped up while it is under way.
+	surplusDecay = 0.25
 	// wantArrived is what should arrive when stripes are lost.
 	wantArrived = 1.12
 	// yieldGain is the weight of one large block in the yield. More follows a change sooner, and chance too.

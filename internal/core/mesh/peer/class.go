@@ -37,7 +37,9 @@ type Class struct {
 type Classes [15]Class
 
 // Of returns the class of a claimed uplink.
-func (cs *Classes) Of(upKbit uint32) *Class { return &cs[bits.Len32(min(upKbit, MostBelievedKbit)/1000)] }
+func (cs *Classes) Of(upKbit uint32) *Class {
+	return &cs[bits.Len32(min(upKbit, MostBelievedKbit)/1000)]
+}
 
 // tally counts pieces of work, and forgets them gradually.
 type tally struct {

@@ -51,4 +51,4 @@ The time grows with the network, and 10,000 nodes were not run.
   A node compares only the periods since its own start, so the sentries carried no count of that time from one side to the other. They would have to read and pass on the census of earlier periods. [They now do](votes-forwarded-counts.md), which was checked in virtual time only.
 - **A few votes are reported and then come.** After the fix of hearsay, 11 of 37 short partitions had a node or two report 8 to 24 votes that it also delivered. In the run that we traced, a sentry had pushed them too late, the node dropped and
   reported them, and fetched them 0.2 s later. So they were not owed at the report, perhaps because `seek` declines on a busy node. Two tries at that in virtual time did not show it, nor did the 13 of those runs that had less crowded cores.
-  Holding each report until peers have forgotten its slot should end it, and would delay every report to 20 s.
+  Holding each report until peers have forgotten its slot should end it, and would delay every report to 20 s. [It was reproduced, and that is the fix](votes-groups.md#two-wrong-answers).

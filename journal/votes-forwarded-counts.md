@@ -34,6 +34,6 @@ A peer that recalls four new periods in every poll for three minutes fills the 6
 ## Open
 
 - A validator with 64 periods to recall shows each in one poll of 128, so a restarted sentry can learn of a loss minutes late. We did not measure that.
-- Nodes that are cut off together vouch for each other. If the votes of a voter without sentries reached only those, and they restart before the cut heals, the voter recalls nothing. Others then depend on its answers to their polls, or on totals. We did not test that.
+- Nodes that are cut off together vouch for each other. If the votes of a voter without sentries reached only those, and they restart before the cut heals, the voter recalls nothing. A test then showed a silent loss, and [a disagreement now begins a recall](votes-groups.md#two-wrong-answers).
 - A node of `977975b4` that has restarted forwards nothing. The messages are unchanged, but we ran no mixed network, and no real processes.
 - A liar can push honest periods out of the table. Their voter recalls them again, so they come back.

@@ -96,7 +96,7 @@ func (v *Votes) Read(all bool, named wire.Groups) {
 		i.read = wire.AllGroups
 	}
 	i.review()
-	v.intake.losses.accounts.read(named)
+	v.intake.losses.accounts.read(all, named)
 }
 
 // Renewed forgets what a peer has said and been told, since it may have started again.

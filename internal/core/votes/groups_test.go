@@ -197,6 +197,25 @@ func TestNoLossAcrossAPartitionIsSilentForAGroupsReader(t *testing.T) {
 	}
 }
 
+func TestAReaderOfAllThatNamesGroupsDuringAPartitionIsToldOfItsEarlierLosses(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12, 0)
+	n, near := w.nodes[0], w.nodes[:6]
+	n.up = 100 * mbit // so that others are the holders
+	n.do(func() { n.Read(true, wire.NoGroups) })
+	w.run(retention + Window)
+	w.part(near)
+	cast := w.voteInGroups(Window, w.nodes[1], w.nodes[11])
+	w.run(retention)
+	n.read(1)
+	if w.run(2 * readerLinger); !n.window.narrow() || len(n.reports) > 0 {
+		t.Fatalf("it takes %q, and has reported %+v", n.window.groups, n.reports)
+	}
+	w.part(nil)
+	w.run(tellingTime)
+	n.toldOf(1).expectTold(slices.Concat(cast[:]...))
+}
+
 // denyLosses claims to lack no vote.
 func denyLosses(m wire.Message) wire.Message {
 	if account, ok := m.(*wire.VoteAccount); ok {

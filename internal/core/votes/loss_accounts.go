@@ -35,7 +35,8 @@ type accounts struct {
 	losses   *losses
 	interest *interest
 
-	named wire.Groups
+	named    wire.Groups
+	allSince env.Time // that some reader has read all, or Never
 	// had is the accepted votes of the latest summedPeriods.
 	had          map[uint64]*groupSums
 	latest       *groupSums
@@ -77,16 +78,39 @@ func (a *account) witnesses() (agreeing, doubting int) {
 }
 
 func newAccounts(l *losses, i *interest) *accounts {
-	return &accounts{env: l.env, window: l.window, losses: l, interest: i, named: wire.NoGroups, had: map[uint64]*groupSums{}, periods: map[uint64]*account{}}
+	return &accounts{env: l.env, window: l.window, losses: l, interest: i, named: wire.NoGroups, allSince: env.Never, had: map[uint64]*groupSums{}, periods: map[uint64]*account{}}
 }
 
-// read takes the groups that readers name. Those that are new count from the period in which the window begins.
-func (as *accounts) read(named wire.Groups) {
+// read takes what readers read. Groups that are new count from the period in which the window begins.
+func (as *accounts) read(all bool, named wire.Groups) {
 	w := as.window
 	as.pass()
+	switch {
+	case all && as.allSince == env.Never:
+		as.allSince = as.env.Now()
+	case !all && as.allSince != env.Never:
+		if named != wire.NoGroups {
+			as.takeOver(periodOf(w.timeOf(as.allSince) >> slotBits))
+		}
+		as.allSince = env.Never
+	}
 	as.named, as.losses.reporter.named = named, named
 	as.passed = periodOf(max(before(w.now(), Window), w.start()) >> slotBits)
 	as.pass()
+}
+
+// takeOver accounts for all groups from a period up to now. A reader of all may have gone on to name some, and the census will stop counting.
+func (as *accounts) takeOver(first uint64) {
+	w := as.window
+	now := periodOf(w.now() >> slotBits)
+	for period := max(first, now-min(now, keptPeriods)); period <= now; period++ {
+		if a := as.periods[period]; a == nil || a.due == 0 && !a.unknown {
+			told := cmp.Or(w.census.sheets[period], &sheet{}).reported
+			as.periods[period] = &account{groups: wire.AllGroups, reported: told, offset: w.offset(), heard: true}
+		} else {
+			a.groups, a.most, a.agrees = wire.AllGroups, 0, nil
+		}
+	}
 }
 
 // pass begins the accounts of the periods up to the present one.

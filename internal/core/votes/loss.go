@@ -715,10 +715,13 @@ func (r *reporter) flush(firstQueued uint64) {
 	if len(r.held) == 0 {
 		return
 	}
-	kept := r.window.oldestKept()
+	w := r.window
+	// Any slot of the run may yet be owed. Of those before it, no more will be than are now.
+	firstOwed, _ := w.owed()
+	fetchable := max(min(firstOwed, w.start()>>slotBits), w.oldestKept())
 	var final []Loss
 	maps.DeleteFunc(r.held, func(_ lossKey, h heldLoss) bool {
-		if h.last >= firstQueued || h.last >= kept && r.env.Now() < h.until {
+		if h.last >= firstQueued || h.last >= fetchable && r.env.Now() < h.until {
 			return false
 		}
 		if h.Votes > 0 {

@@ -182,11 +182,11 @@ func (in *intake) due(which int) env.Time {
 	}
 }
 
-// fillsBatch reports whether the votes for this node alone wait for a full batch, although its processors keep up.
+// fillsBatch reports whether the votes for this node alone wait for a full batch. A strained node has its own pace.
 // Relays end their ticks early in a storm, and a batch for each of their runs would take a seventh more CPU.
 func (in *intake) fillsBatch() bool {
 	q := &in.queues[leaf]
-	return in.load.meanRate >= stormRate && in.load.stretch() == 0 && len(q.entries) < maxBatch && !q.awaited
+	return in.load.meanRate >= stormRate && !in.load.strained() && len(q.entries) < maxBatch && !q.awaited
 }
 
 // whenVerified calls serve once the votes that a want may be for have ceased to wait for a full batch. An empty answer would be held against a relay.
@@ -195,7 +195,9 @@ func (in *intake) whenVerified(want *wire.VoteWant, serve func(*wire.VoteWant)) 
 	waits := func(f wire.SlotFilter) bool {
 		return slices.ContainsFunc(q.entries, func(e entry) bool { return e.vote.Time>>slotBits == f.Slot })
 	}
-	if !in.fillsBatch() && len(q.askers) == 0 || len(q.askers) >= requestsPerSecond || len(q.entries) > maxBatch || !slices.ContainsFunc(want.Filters, waits) {
+	// Under lag the batch may have to wait for a block, and askers allow for a backlog.
+	prompt := in.load.stretch() == 0 && len(q.entries) <= maxBatch && len(q.askers) < requestsPerSecond
+	if !prompt || !in.fillsBatch() && len(q.askers) == 0 || !slices.ContainsFunc(want.Filters, waits) {
 		serve(want)
 		return
 	}

@@ -80,7 +80,7 @@ On a busy Xeon with IFMA, both builds ran in one network of 18, so that they sha
 | one batch in 120 ms, and not one for each run of 50 KB | 0.90 |
 | base64 by a table, the date once a second, and no look at votes that every reader has had | 0.85, 0.91 |
 | one batch in 240 ms | 0.89 and 1.02 of the row before |
-IFMA_ROW
+| the same under a slight lag too, on saturated cores, where it had been 0.96 to 1.04 | **0.83, 0.83** |
 
 The library's base64 took 3.2% of a node, 87% of that in its first two vector instructions, which follow an SSE one.
 The longer wait costs a storm's votes 0.1 s at the median. Urgent votes do not wait. Nor do those that a witness is asked for, since an empty answer would bench a relay.
@@ -93,7 +93,6 @@ The rest of the verifier is arithmetic that larger batches no longer shrink. IDs
 | run | block p95, s | vote p95, s | delivered, % | promises |
 | --- | --- | --- | --- | --- |
 | `vote-storm`, 2,000 nodes, short of CPU as above, one reader in ten | 1.27 | 3.1 | 99.9986 | kept |
-RESULT_ROWS
 | `larkspur`'s links, 20,000 votes a second in 64 groups, two for each node; 200 and 600 nodes | 0.41, 0.42 | 0.36, 0.52 | 100 | kept |
 | `hostile-third`, 300 nodes, one of 16 groups for each | 1.11 | 1.65 | 100 | kept |
 

@@ -9,8 +9,12 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// growthSteps is how often Grew is called while the data comes. Each wakes a worker, and the last part waits for the rebuild.
-const growthSteps = 16
+const (
+	// growthSteps is how often Grew is called while the data comes. Each wakes a worker, and the last part waits for the rebuild.
+	growthSteps = 16
+	// If no more than 1/overtakenShare of the data is lacking, a rebuild waits for the rest of the turn.
+	overtakenShare = 12
+)
 
 // early is what is done for a wide body before it is whole.
 type early struct {
@@ -112,6 +116,25 @@ func (a *Assembly) rebuildIfEnough() {
 		a.workAhead()
 		return
 	}
+	a.EnoughAt = a.config.Env.Now()
+	// Parity often overtakes the last data in the same read, and however little is decoded, that takes a pass over the whole body.
+	lacking := a.Layout.Data - a.data
+	a.finishing = a.guess.known == nil && lacking > 0 && lacking <= a.Layout.Data/overtakenShare
+	if a.enter(Rebuilding); a.finishing {
+		a.config.Env.After(0, a.rebuild)
+	} else {
+		a.rebuild()
+	}
+}
+
+// Uses reports whether a stripe could still go into the body.
+func (a *Assembly) Uses(stripe int) bool {
+	return a.state == Collecting || a.finishing && stripe < a.Layout.DataStripes()
+}
+
+func (a *Assembly) rebuild() {
+	a.Check()
+	a.finishing = false
 	var (
 		e, size, midstates = a.config.Env, a.Layout.Size, a.midstates()
 		allData, guessed   = a.data == a.Layout.Data, a.guess.known != nil
@@ -121,8 +144,6 @@ func (a *Assembly) rebuildIfEnough() {
 		body               *shred.Body
 	)
 	finish := func() { a.finishRebuild(body, proven || allData, guessed) }
-	a.EnoughAt = e.Now()
-	a.enter(Rebuilding)
 	if a.config.Grew == nil {
 		e.Start(env.Job{Work: env.Rebuild, Units: size, Arithmetic: proving.Plus(hashing), Done: finish, Run: func() {
 			if proven = prove(); proven {

@@ -100,10 +100,11 @@ func (c *publishCommand) publish(d larkcast.Draft, source blockSource, spans fun
 }
 
 func readBlock(source blockSource) ([]byte, error) {
-	var body bytes.Buffer
-	if info, err := source.Stat(); err == nil {
-		body.Grow(int(min(info.Size(), larkcast.MaxBlockSize)) + bytes.MinRead)
+	size := int64(larkcast.MaxBlockSize) // what a pipe does not fill takes no memory
+	if info, err := source.Stat(); err == nil && info.Mode().IsRegular() {
+		size = min(size, info.Size())
 	}
+	body := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
 	if n, err := body.ReadFrom(io.LimitReader(source, larkcast.MaxBlockSize+1)); err != nil {
 		return nil, err
 	} else if n > larkcast.MaxBlockSize {

@@ -36,7 +36,7 @@ func newClient(dir string, dial func(ctx context.Context, dir string) (net.Conn,
 			}
 			return rawio.Conn(conn), nil
 		},
-		DisableCompression: true, MaxIdleConnsPerHost: 8,
+		DisableCompression: true, MaxIdleConnsPerHost: 64,
 	}}}
 }
 

@@ -100,14 +100,21 @@ func (c *publishCommand) publish(d larkcast.Draft, source blockSource, spans fun
 }
 
 func readBlock(source blockSource) ([]byte, error) {
-	size := int64(larkcast.MaxBlockSize) // what a pipe does not fill takes no memory
+	// A pipe that has more than firstRead gets room for any block at once. What it does not fill takes no memory.
+	const firstRead = 1 << 20
+	size := int64(firstRead)
 	if info, err := source.Stat(); err == nil && info.Mode().IsRegular() {
-		size = min(size, info.Size())
+		size = min(info.Size(), larkcast.MaxBlockSize) + 1
 	}
 	body := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
-	if n, err := body.ReadFrom(io.LimitReader(source, larkcast.MaxBlockSize+1)); err != nil {
+	n, err := body.ReadFrom(io.LimitReader(source, size))
+	if err == nil && n == size {
+		body = bytes.NewBuffer(append(make([]byte, 0, larkcast.MaxBlockSize+1+bytes.MinRead), body.Bytes()...))
+		_, err = body.ReadFrom(io.LimitReader(source, larkcast.MaxBlockSize+1-n))
+	}
+	if err != nil {
 		return nil, err
-	} else if n > larkcast.MaxBlockSize {
+	} else if body.Len() > larkcast.MaxBlockSize {
 		return nil, fmt.Errorf("%s is too large: a block holds at most the network file's max_block_bytes, and never over %d bytes", source.Name(), larkcast.MaxBlockSize)
 	}
 	return body.Bytes(), nil

@@ -13,7 +13,7 @@ import (
 )
 
 // origin is the producer's side of a flight. Where the parity is signed apart, the data leaves while that is being coded.
-// On one site, where the spare stripes mostly stay in the reserve, they are coded only once they are to leave it.
+// On one site, where the spare stripes mostly stay in the reserve, they are made only once they are to leave it.
 type origin struct {
 	coded  *shred.Coded // nil once nothing more is to be coded
 	spread wire.Stripes // before a restart
@@ -57,18 +57,18 @@ func (s *strategy) pushOwn(h *block.Header, coded *shred.Coded, list *listing.Co
 	f.sayDone(s.neighbours()...)
 	f.widen(0)
 	f.bound = buckets * f.blockSizes(h.Beta)
-	f.origin = origin{coded: coded, spread: spread, made: f.layout.Stripes()}
+	f.origin = origin{coded: coded, spread: spread}
 	if len(s.router.Cell(ident.Subtree{}).Relays) > 0 {
 		f.load, f.reserving = f.layout.Stripes()*f.stripeBytes(), f.oneSite()
 	}
 	if h.ParityApart() {
 		f.made = f.layout.DataStripes()
+		f.originate(coded, 0, f.made)
 	}
-	f.originate(coded, 0, f.made)
 	if f.reserving && !f.lossReported() {
-		f.codeUpTo(f.firstSpare())
+		f.makeUpTo(f.firstSpare())
 	} else {
-		f.codeUpTo(f.layout.Stripes())
+		f.makeUpTo(f.layout.Stripes())
 	}
 	f.reviewReserve()
 }
@@ -93,13 +93,17 @@ func (f *flight) originate(from assembly.Prover, first, end int) {
 	f.dealReserve()
 }
 
-// codeUpTo has the parity below a stripe coded, signed and pushed, as far as it has not been.
-func (f *flight) codeUpTo(end int) {
+// makeUpTo takes on the stripes before a place in the order of the push, once they are coded and signed.
+func (f *flight) makeUpTo(end int) {
 	first := f.made
 	if f.coded == nil || end <= first {
 		return
 	}
-	f.made, f.coding = end, f.coding+1
+	if f.made = end; !f.header.ParityApart() {
+		f.originate(f.coded, first, end)
+		return
+	}
+	f.coding++
 	f.Parity(f.header, f.coded, first, end, func(p *shred.Parity) {
 		if f.coding--; p != nil && f.coded != nil {
 			f.active = max(f.active, f.Env.Now())

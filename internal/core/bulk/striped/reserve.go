@@ -149,7 +149,7 @@ func (f *flight) reviewReserve() {
 		f.whileHeld(wait, f.reviewReserve)
 	} else {
 		f.overdue = true
-		f.codeUpTo(f.layout.Stripes())
+		f.makeUpTo(f.layout.Stripes())
 		f.dealReserve()
 	}
 }

@@ -73,7 +73,8 @@ type Config struct {
 	// One for the node's own key, such as a [Guard] around it, signs that key's blocks and votes in its place.
 	// One that is not an ed25519.PrivateKey may be slow or fail, and must be safe for concurrent use.
 	Signers []crypto.Signer
-	// SignHints has signers that the node must call sign hints and lists of spans too, so that their blocks get a head start.
+	// SignHints has signers that the node must call sign hints and lists of spans too, so that their blocks get a head start,
+	// and the parity of large blocks, so that those leave before it is coded.
 	// It is off because a header can wait behind such a message in a signer that is slow to refuse it. Turn it on if yours
 	// signs them promptly (journal/bugs/slow-outline-fails-the-publish.md). A key in memory, guarded or not, needs no setting.
 	SignHints bool

@@ -25,7 +25,7 @@ type Sidecar struct {
 
 	Signer     string         `env:"LARKCAST_SIGNER" toml:"signer" placeholder:"ADDRESS" help:"Have blocks and votes signed by the program at unix:PATH."`
 	SignerKeys []larkcast.Key `env:"LARKCAST_SIGNER_KEYS" toml:"signer_keys" placeholder:"KEY" help:"The public keys that the signer holds. Repeatable."`
-	SignHints  bool           `env:"LARKCAST_SIGN_HINTS" toml:"sign_hints" help:"Have the signer sign hints and lists of spans too. Without it, its keys gain nothing from --stream or --spans."`
+	SignHints  bool           `env:"LARKCAST_SIGN_HINTS" toml:"sign_hints" help:"Have the signer sign hints, lists of spans and parity too. Without it, its keys gain nothing from --stream or --spans."`
 	Guards     string         `env:"LARKCAST_GUARDS" toml:"guards" type:"path" placeholder:"DIR" help:"The folder in which create-guard has made a record for each of those keys."`
 
 	Services []string `env:"LARKCAST_SERVICES" toml:"services" placeholder:"NAME" help:"Offer these services to other nodes. Repeatable."`

@@ -43,8 +43,8 @@ func otherBytes(h *block.Header) *shred.Coded { return shred.Cut(make([]byte, h.
 func wantCounts(t *testing.T, o *faults.Outcome, want map[string]bool) {
 	t.Helper()
 	for name, count := range o.Counters {
-		if counted, named := want[string(name)]; named && counted == (count > 0) {
-			delete(want, string(name))
+		if counted, named := want[name]; named && counted == (count > 0) {
+			delete(want, name)
 		} else if named {
 			t.Errorf("%s is %d", name, count)
 		}

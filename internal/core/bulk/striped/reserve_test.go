@@ -43,7 +43,7 @@ func TestSpareStripesWaitUntilAMemberIsOverdue(t *testing.T) {
 		}
 		r.hear(r.Contacts[0], &wire.Done{Advice: c.advice.wire(wire.NoPool)})
 		r.Originate(b.Header, b.coded, nil)
-		if reserved := len(r.flights[b.Ref()].reserve); reserved != all-c.atOnce {
+		if reserved := len(r.flights[b.Ref()].reserve) + all - r.flights[b.Ref()].made; reserved != all-c.atOnce {
 			t.Errorf("%s: %d of %d stripes are in reserve, want %d", name, reserved, all, all-c.atOnce)
 		}
 		if r.run(time.Second); dealt != c.want {

@@ -64,6 +64,21 @@ The bound is a guess at the downlink's buffer, which nothing measures.
 | one window over all requests: the path, the buffer, less the push | The best on that far link, 10.45 s, but twice the drops on the wide chain, since a stalled path is empty. |
 | **overdue answers, within half a round trip at least** | 10.72 s there, and 14,000 and 22,000 drops on seeds 2 and 1. |
 
+## After the push became faster
+
+With the push at 0.5 s from publish to saved, it fills a gigabit while it lasts, and the drops came back. A returning node also pulled the block that was under way at its start with 25 MB in flight, into the next push.
+
+| each on top of the last, seeds 2 and 3 | time | drops |
+| --- | --- | --- |
+| as above | 3.48, 3.11 s | 63,000, 91,000 |
+| live blocks keep to the bound too | 3.40, 3.12 | 47,000, 48,000 |
+| **during a wide push, what arrives counts double** | 3.54, 3.14 | 34,000, 37,000 |
+| the next block is expected one interval after the last (not kept) | 3.16 on seed 3 | 32,000 |
+
+The pace had taken what the push left of the link, but a push that is being dropped seems to leave some.
+**The link still overflows,** by about 4,500 datagrams for each returning node, or under 2% of what it gets. The node runs at 100% of a link with a buffer of 20 ms, by an estimate that can be a tenth too high,
+and a far holder's answers are under way for 100 ms before a push shows. A pace of 90% should end most of it, for about 0.3 s more. That was not tried.
+
 ## What failed
 
 - **Near peers as extra sources**, for a shorter loop: 4.24 s against 4.14, with the same drops. At 40 nodes nearly all peers are sources anyway.
@@ -103,12 +118,52 @@ With few Seeks the slowest tenth of the repairs took over 2 s on the second seed
 
 ## Schedules that moved
 
-None of these counts as fixed or as broken by the changes: each has passed and failed on builds that differ only in timing.
+None of these counts as fixed or as broken by the changes: each but 50379f has passed and failed on builds that differ only in timing.
+The first three flipped with almost every change of the core, so they are now among the schedules that pass only by timing.
 
-| seed | now | trace |
+| seed | on the first build | trace |
 | --- | --- | --- |
 | 77300016f | passes | On 2 Mbit/s, two late blocks that were half here went before the one that could have been in time. |
 | 77300033f | 1.1 s late | On 2 Mbit/s the block takes 6.7 s. The end of an older one takes 1.3 s, and the push's first stripes 0.5. The link then idles for 0.7 s each of the three times that its holders stop. |
 | 210200f | 1.7 s late | With 9% loss at each end, the downlink's gauge keeps a node to 22 of its 100 Mbit/s for 9 s. The pull fills that. |
 | 50379f | still late | Some blocks have one holder, on 20 Mbit/s. All ask for the oldest blocks first, so it idles for the first seconds, and then needs 9 s. Asking for rare blocks first was not built. |
+| 2028 | still late | It passes on the last build. Nothing was done about its cause, so it is among those schedules too. |
 | 2034, 63000189 | pass | They failed on one build: a start's three waits of 5 s beside a corrupt holder, and seven relays that were the first holders of a corrupt node's block. |
+
+## A refused old block is sought
+
+`TestRejectedBlocksBetweenAcceptedOnesReachFewDisks` began to fail: a confirmation took 3.8 s, where it had taken 2.8 and may take 3. Its producer runs out of budget while four keepers fetch each body from it.
+We blamed the 2 s before it polls, but [polling at once](alternatives/producer-polls-at-once.patch) gave 3.9 s. A trace showed that two keepers had the block within 0.7 s, and that the others never asked them.
+An old block was asked only of its claimants and the extra sources, and those had lost their places for lacking earlier blocks. Now it is sought like a live one once it is refused and stuck. The slowest confirmation takes 2.3 s.
+
+## Mechanisms that were switched off
+
+Eighteen were switched off, [each alone](alternatives/pull-ablation.patch) under the package's tests. Eight then failed a test that measures their gain, and stay. The other ten were switched off in groups,
+over repairs under a mute third, the far joiners, three cases of `BenchmarkCatchUp` and six slow or lossy schedules.
+
+| off | what moved | verdict |
+| --- | --- | --- |
+| A partial holder is not asked for gaps. A busy holder that answers promptly keeps its window. | Nothing beyond noise. | deleted |
+| An answer behind a push does not time its peer. The least window relearns its round trip. | DSL with 5% loss: 69.5% of the link, from 72.1. | kept |
+| The pace runs a tenth ahead. Both rules that turn a push away for an earlier block. | A buffer of 20 ms: 74.6%, from 76.9. 99300677f is 2.3 s late. | kept |
+| The window's cut for loss, the rotation of extra sources, and patience with a node's own blocks. | With the first two rows also off, the slowest live block behind that buffer took 1.28 s, from 1.13. | kept, and not told apart |
+
+Seeks to far contacts are now drawn beyond the neighbourhood, since thinner tables are mostly neighbours. At 300 nodes that changes no figure, and it was not measured on more.
+
+## Late arrivals that remain
+
+**`fast-chain-faults`.** At 500 nodes, seed 9101 had one late arrival, of 10.8 s. The other 16 DSL nodes that restarted took 9.0 s at most. This one's link was 98% full from 0.7 s on, and its first live block had to be pulled.
+It lacked 2 MB at 7 s, when the votes from before its start stop waiting, since peers forget those 4 s later. From then on the pull had a tenth of the link, beside the largest blocks of the run.
+The link carries 60 MB in 10 s. The missed blocks take 14.3, live ones of 1.0 to 1.2 MB take 27 to 33, pushed votes 10 and the earlier votes 2.6: 54 to 60 before any surplus.
+To hold those votes back for longer would lose some, so it was not tried. Peers would have to keep them for longer.
+
+**`long-partition`.** A DSL node lacks 47 MB, and 5 MB more are published meanwhile. At 90% payload that is 9.3 s, and the first header comes 0.5 s after the heal. They took 10.4 to 10.8 s.
+That is over 10 s, and the promise holds only by its clause for a full link.
+
+**Far joiners.** Three round trips pass before the first header and one before the first shred: 2.25 s. The last gaps take one more. So 46 MB and the live blocks need 10.3 s, and they take 10.5 in the mean.
+The clause for a full link allows 2.2 s of such waits in all. Only a protocol with two round trips fewer could pass.
+
+**Votes that overflow a policer.** Relays push about 1,400 packets a second to a node that claims room for 400, so 72% of all is lost. The pull keeps a tenth of the link, which brings 10 shreds a second where the chain needs 44.
+[A larger share for repair](alternatives/larger-share-for-repair.patch) failed on the first seed with a half, and on the fourth with four fifths. The cure is a push of votes that keeps to the claim.
+
+**A lossy downlink that recovers.** In two traces nothing was pulled for most of the wait. The push drips at the stale claim, which looks like a full link, until trains raise that. No new attempt was made, nor for guards against floods.

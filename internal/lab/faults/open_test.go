@@ -17,10 +17,6 @@ var openSchedules = map[string]check.Kind{
 	// Several wiped nodes catch up at once under 9% loss, from one holder that is out of budget. Each stripe
 	// then takes several hops, and each hop a Seek, an Offer and two Pulls.
 	"50379f": check.Slow,
-	// The same, and a downlink's gauge takes that loss for a policer for 9 s.
-	"210200f": check.Slow,
-	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
-	"2028": check.Slow,
 	// A downlink is slower than the chain, and the first stripes of a greedy producer's pushes fill it before Done can stop them.
 	"92000053f": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.

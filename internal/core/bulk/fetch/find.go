@@ -12,17 +12,21 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// seek asks peers which stripes they have of a live block that its known holders cannot supply.
+// seek asks peers which stripes they have of a block that its known holders cannot supply.
 // Neighbours hold the stripes that the last hop kept back, and contacts further off those that were lost
 // on the way here.
 func (f *Fetcher) seek(t *Target) {
 	now := f.Env.Now()
 	if now >= t.widenAt {
-		if t.widenAt == 0 {
+		others := f.Table.Within(ident.Subtree{})
+		if near := f.Self.Subtree(f.Table.Depth()); t.widenAt == 0 {
 			f.Env.Count("blocks_sought")
-			f.addSought(t, f.Table.Within(f.Self.Subtree(f.Table.Depth())), nearSeeks)
+			f.addSought(t, f.Table.Within(near), nearSeeks)
+			if f.Table.Depth() > 0 { // most contacts are neighbours, which may all be short
+				others = slices.DeleteFunc(slices.Clone(others), func(p *peer.Peer) bool { return near.Contains(p.ID) })
+			}
 		}
-		f.addSought(t, f.Table.Within(ident.Subtree{}), farSeeks)
+		f.addSought(t, others, farSeeks)
 		t.widenAt = now + max(widenEvery, (now-t.added)/2) + 4*f.NeighbourLag.SchedDelay()
 	}
 	f.renewSeeks(t)

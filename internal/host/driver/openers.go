@@ -23,6 +23,9 @@ const (
 // openAhead opens a read. If the owner is behind, that is hashed too, and the work is shared among the processors. The owner waits for the others,
 // so they can read the core's keys without a lock.
 func (d *Driver) openAhead(core Core, batch []wire.Datagram, bytes int) {
+	if len(batch) < 2 { // which holds no run of shreds
+		return
+	}
 	if len(d.opened) < len(batch) {
 		d.opened = make([]wire.Opened, len(batch)+len(batch)/2)
 	}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/host/beat"
 )
 
 // A turn of the event loop has stalled once it has lasted for stallChecks checks. Checks are counted, and not
@@ -26,13 +28,12 @@ func (w *watchdog) endTurn()   { w.edges.Add(1) }
 
 // watch returns when stopped is closed.
 func (w *watchdog) watch(log *slog.Logger, stopped <-chan struct{}) {
-	tick := time.Tick(checkEvery)
 	var last uint64
 	for unchanged := 0; ; {
 		select {
 		case <-stopped:
 			return
-		case <-tick:
+		case <-beat.Next(checkEvery):
 		}
 		edges := w.edges.Load()
 		if edges != last || edges%2 == 0 {

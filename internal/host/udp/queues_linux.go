@@ -8,6 +8,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/larkcast/larkcast/internal/host/beat"
 )
 
 // queuePeriod is how often the queues of the host are read. A reading each second takes 0.7% of a node's CPU.
@@ -39,11 +41,11 @@ func (q *hostQueues) watch() {
 	last := readQueues(kernel)
 	q.running.Go(func() {
 		defer kernel.Close()
-		for tick := time.Tick(queuePeriod); ; {
+		for {
 			select {
 			case <-ctx.Done():
 				return
-			case <-tick:
+			case <-beat.Next(queuePeriod):
 			}
 			if now := readQueues(kernel); now != nil {
 				q.drops.Add(growth(last, now))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/beat"
 	"github.com/larkcast/larkcast/internal/host/logqueue"
 	"github.com/larkcast/larkcast/internal/host/machine"
 	"github.com/larkcast/larkcast/internal/service/callback"
@@ -91,8 +92,6 @@ func Run(ctx context.Context, c Config) (err error) {
 	if err != nil {
 		return err
 	}
-	watch := time.NewTicker(watchEvery)
-	defer watch.Stop()
 	for {
 		select {
 		case <-ctx.Done():
@@ -101,7 +100,7 @@ func Run(ctx context.Context, c Config) (err error) {
 			return server.Close()
 		case <-c.Reload:
 			file.reload()
-		case now := <-watch.C:
+		case now := <-beat.Next(watchEvery):
 			status, _ := node.Status() // it fails only once the node has stopped
 			governor.adjust(now, CPUTime(), status.Votes.Starved)
 			limitMemory(c.Memory, status.Pool.Bytes)

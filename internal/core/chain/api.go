@@ -6,8 +6,8 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/history"
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/publish"
-	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/chain/readiness"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -29,7 +29,7 @@ type (
 	Standing      = history.Standing
 	Limit         = limits.Limit
 	Limited       = limits.Limited
-	BootstrapName = quorum.BootstrapName
+	BootstrapName = peers.BootstrapName
 )
 
 // The values of Reason, Standing and Limit.
@@ -65,10 +65,10 @@ var (
 )
 
 // SelfAddr stands in a peers file for the node itself.
-var SelfAddr = quorum.SelfAddr
+var SelfAddr = peers.SelfAddr
 
 // BootstrapAt returns a name for each of some other nodes' addresses.
-func BootstrapAt(addrs ...netip.AddrPort) []BootstrapName { return quorum.BootstrapAt(addrs...) }
+func BootstrapAt(addrs ...netip.AddrPort) []BootstrapName { return peers.BootstrapAt(addrs...) }
 
 // Publish signs a body as a key's next block, saves it and spreads it. See publish.Keys.Publish.
 func (c *Chain) Publish(r Request, report func(Progress)) { c.keys.Publish(r, report) }

@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -42,11 +43,10 @@ func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
 	if b.Confirmable = tb.claimsBy.Of(l).confirmable; l.Retired != nil {
 		b.End, b.Confirmable = l.Retired[0].Seq, l.Retired[0].Seq
 	}
-	if local.OverHalf(len(parts), respondents.Count) {
-		slices.Sort(parts)
-		part, unheard := parts[len(parts)-1-respondents.Count/2], tb.shortOfPanel((*Row).HasSay)
-		if most := tb.Median(l, respondents); most != nil && (unheard <= 0 || tb.readiness.Starting()) {
-			b.Most = store.Holding{Through: most.Through, Part: part}
+	if part, told := quorum.Median(parts, respondents.Count); told {
+		unheard := tb.shortOfPanel((*Row).HasSay)
+		if through, held := tb.Median(l, respondents); held && (unheard <= 0 || tb.readiness.Starting()) {
+			b.Most = store.Holding{Through: through, Part: part}
 		} else if tb.limiter.Refusing(l, limits.OverShare) && part >= tb.node.Store.Part(l.Key) && !tb.readiness.Starting() {
 			tb.PollMore(max(0, tb.shortOfPanel(func(r *Row) bool { return r.Chosen && r.State < Silent })), local.FreshFor)
 		}

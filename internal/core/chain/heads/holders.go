@@ -1,12 +1,12 @@
 package heads
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
@@ -36,27 +36,22 @@ func (tb *Table) Respondents() Respondents {
 	return Respondents{false, tb.Count((*Row).HasSay)}
 }
 
-// Median returns the highest claim that most of the respondents reach, or nil if most have none.
-func (tb *Table) Median(l *logs.Log, respondents Respondents) *Claim {
-	return tb.MedianAmong(l, respondents, func(*Claim) bool { return true })
+// Median returns the number through which most of the respondents hold a producer's blocks. It reports false if most have no claim.
+func (tb *Table) Median(l *logs.Log, respondents Respondents) (through uint64, ok bool) {
+	if !quorum.OverHalf(len(tb.Claims(l)), respondents.Count) || !tb.readiness.Informed() {
+		return 0, false
+	}
+	return quorum.Median(tb.claimedBy(l, respondents.Has, func(cl *Claim) uint64 { return cl.Through }), respondents.Count)
 }
 
-// MedianAmong is Median with only some claims. The other respondents count as having none.
-func (tb *Table) MedianAmong(l *logs.Log, respondents Respondents, counts func(*Claim) bool) *Claim {
-	if len(tb.Claims(l)) <= respondents.Count/2 || !tb.readiness.Informed() {
-		return nil
-	}
-	var held []*Claim
+// claimedBy returns a number from each claim that some rows have on a producer.
+func (tb *Table) claimedBy(l *logs.Log, among func(*Row) bool, number func(*Claim) uint64) (all []uint64) {
 	for _, cl := range tb.Claims(l) {
-		if respondents.Has(cl.Row) && counts(cl) {
-			held = append(held, cl)
+		if among(cl.Row) {
+			all = append(all, number(cl))
 		}
 	}
-	if len(held) <= respondents.Count/2 {
-		return nil
-	}
-	slices.SortStableFunc(held, func(a, b *Claim) int { return cmp.Compare(b.Through, a.Through) })
-	return held[respondents.Count/2]
+	return all
 }
 
 // HeldByMost returns the number through which most of the node's peers, or two trusted ones, hold a producer's blocks, or zero.
@@ -69,18 +64,8 @@ func (tb *Table) HeldByMost(l *logs.Log) uint64 {
 		}
 		return cl.Settled
 	}
-	var held []uint64
-	for _, cl := range tb.Claims(l) {
-		if respondents.Has(cl.Row) {
-			held = append(held, through(cl))
-		}
-	}
-	trusted := tb.heldByTrusted(l, through)
-	if !local.OverHalf(len(held), respondents.Count) {
-		return trusted
-	}
-	slices.Sort(held)
-	return max(trusted, held[len(held)-1-respondents.Count/2])
+	byMost, _ := quorum.Median(tb.claimedBy(l, respondents.Has, through), respondents.Count)
+	return max(byMost, tb.heldByTrusted(l, through))
 }
 
 // PlausibleAge holds an age past the window against the head of the peer that gave it. A false one would make every

@@ -6,6 +6,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -17,9 +18,6 @@ type Lag struct {
 	// some are always ahead, so one key could otherwise make every node unready.
 	Greedy bool
 }
-
-// Share reports whether so many holders are enough, of so many peers that answer.
-type Share func(holders, respondents int) bool
 
 const (
 	// hearingTime is what it takes to hear of a block once a partition has ended.
@@ -88,14 +86,14 @@ func (tb *Table) rulesOutSiblings(l *logs.Log, h *wire.Head) bool {
 // So enough of those will do too, if over a third of all agree.
 //
 // The table is only a sample, and may miss a majority. So one holder will do, if enough of the other peers share the lag.
-func (tb *Table) Lags(enough Share, among func(*Row) bool, overdue func(*logs.Log, *Claim) bool) (all []Lag, suspected bool) {
+func (tb *Table) Lags(enough quorum.Share, among func(*Row) bool, overdue func(*logs.Log, *Claim) bool) (all []Lag, suspected bool) {
 	return tb.lags(enough, among, func(r *Row) bool { return r.sharesLag && among(r) }, overdue)
 }
 
 // OwnLags is CurrentLags by the peers' heads alone. Only these are told to others, so that no two nodes keep each other behind.
 func (tb *Table) OwnLags() []Lag {
 	return tb.provenLags(func(among func(*Row) bool) ([]Lag, bool) {
-		return tb.lags(local.OverHalf, among, func(*Row) bool { return false }, tb.Overdue)
+		return tb.lags(quorum.OverHalf, among, func(*Row) bool { return false }, tb.Overdue)
 	})
 }
 
@@ -112,14 +110,14 @@ func (tb *Table) provenLags(lagsAmong func(func(*Row) bool) ([]Lag, bool)) []Lag
 
 func (tb *Table) answers(r *Row) bool { return r.Answers(tb.node.Now()) }
 
-func (tb *Table) lags(enough Share, among, sharing func(*Row) bool, overdue func(*logs.Log, *Claim) bool) (all []Lag, suspected bool) {
+func (tb *Table) lags(enough quorum.Share, among, sharing func(*Row) bool, overdue func(*logs.Log, *Claim) bool) (all []Lag, suspected bool) {
 	respondents, sharers := tb.Count(among), tb.Count(sharing)
 	dialable := func(r *Row) bool { return among(r) && tb.node.Table.Dialable(r.Peer) }
 	tally := func(found Lag, holdersAmong func(func(*Row) bool) int) {
 		holders := holdersAmong(among)
 		suspected = suspected || holders > 0 && !found.Greedy
 		shared := holders > 0 && sharers > 0 && enough(sharers-holdersAmong(sharing), respondents-holders)
-		if shared || enough(holders, respondents) || local.OverAThird(holders, respondents) && enough(holdersAmong(dialable), tb.Count(dialable)) {
+		if shared || enough(holders, respondents) || quorum.OverAThird(holders, respondents) && enough(holdersAmong(dialable), tb.Count(dialable)) {
 			all = append(all, found)
 		}
 	}
@@ -144,7 +142,7 @@ func (tb *Table) lags(enough Share, among, sharing func(*Row) bool, overdue func
 
 // CurrentLags returns the lags among the peers whose answers stand for what they hold now.
 func (tb *Table) CurrentLags() []Lag {
-	return tb.provenLags(func(among func(*Row) bool) ([]Lag, bool) { return tb.Lags(local.OverHalf, among, tb.Overdue) })
+	return tb.provenLags(func(among func(*Row) bool) ([]Lag, bool) { return tb.Lags(quorum.OverHalf, among, tb.Overdue) })
 }
 
 // MayBeOverdue is overdue, but counts blocks whose headers are yet to be listed too.
@@ -159,6 +157,6 @@ func (tb *Table) awaitsList(l *logs.Log, cl *Claim) bool {
 
 // UnlistedLags returns the lags on unlisted producers by the peers' last answers, current or not.
 func (tb *Table) UnlistedLags() []Lag {
-	all, _ := tb.Lags(local.OverHalf, (*Row).HasSay, func(*logs.Log, *Claim) bool { return false })
+	all, _ := tb.Lags(quorum.OverHalf, (*Row).HasSay, func(*logs.Log, *Claim) bool { return false })
 	return all
 }

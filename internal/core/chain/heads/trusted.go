@@ -5,6 +5,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
@@ -30,7 +31,7 @@ func (tb *Table) AllAnswered(keys []ident.Key) bool {
 func (tb *Table) MostListed(has func(*Row) bool) bool {
 	trusted := tb.node.Trust
 	answered := local.Count(trusted.Listed(), func(key ident.Key) bool { return tb.AnyOf(key, has) })
-	return answered > 0 && answered+local.One(trusted.SelfListed()) >= trusted.Majority()
+	return answered > 0 && quorum.OverHalf(answered+local.One(trusted.SelfListed()), len(trusted.Listed()))
 }
 
 // denies reports whether a row's peer is ready without an unlisted producer's blocks.
@@ -43,7 +44,7 @@ func (s *stranger) denies(r *Row) bool {
 func (tb *Table) disputesUnlisted() bool {
 	return slices.ContainsFunc(tb.unlisted, func(s *stranger) bool {
 		denied := tb.Count(func(r *Row) bool { return tb.node.Trust.IsListed(r.Peer.Key) && s.denies(r) })
-		return denied > 0 && local.OverAThird(len(s.reports), tb.Count((*Row).HasSay)-denied)
+		return denied > 0 && quorum.OverAThird(len(s.reports), tb.Count((*Row).HasSay)-denied)
 	})
 }
 
@@ -102,20 +103,12 @@ func (tb *Table) dueOutOfTurn(cl *Claim) bool {
 
 // heldByTrusted is HeldByMost by the word of two trusted nodes, or of the only one.
 func (tb *Table) heldByTrusted(l *logs.Log, through func(*Claim) uint64) uint64 {
-	var held []uint64
-	for _, cl := range tb.Claims(l) {
-		if cl.Row.HasSay() && tb.Trusted(cl.Row) {
-			held = append(held, through(cl))
-		}
-	}
+	held := tb.claimedBy(l, func(r *Row) bool { return r.HasSay() && tb.Trusted(r) }, through)
 	if len(held) == 0 {
 		return 0
 	}
-	slices.Sort(held)
-	if at := len(held) - min(local.Seconded, len(tb.node.TrustedKeys())); at >= 0 {
-		return held[at]
-	}
-	return 0
+	seconded, _ := quorum.Highest(held, min(local.Seconded, len(tb.node.TrustedKeys())))
+	return seconded
 }
 
 // HasOpenClaimOn reports whether a row's peer may have blocks of a producer that the node has yet to save.

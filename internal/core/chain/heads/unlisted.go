@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -142,7 +143,7 @@ func (tb *Table) AnyUnlisted() bool { return len(tb.unlisted) > 0 }
 func (tb *Table) Reported(name wire.Producer) bool { return tb.unlisted.find(name) != nil }
 
 // LikelyUnlisted returns the unlisted producers of which a share of the peers hold blocks.
-func (tb *Table) LikelyUnlisted(enough Share) (likely []Lag) {
+func (tb *Table) LikelyUnlisted(enough quorum.Share) (likely []Lag) {
 	for _, s := range tb.unlisted { // whether or not they have held its block for long
 		if enough(local.Count(s.reports, func(r report) bool { return r.row.HasSay() }), tb.Count((*Row).HasSay)) {
 			likely = append(likely, Lag{Producer: s.key})

@@ -11,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/chain/trust"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -219,9 +220,9 @@ func (ag *Agreement) reviewWait() {
 	for _, v := range ag.views {
 		paged = append(paged, v.paged)
 	}
-	slices.Sort(paged)
+	mostPaged, anyListed := quorum.Highest(paged, most)
 	unheard := local.Count(ag.views, func(v *view) bool { return !v.fresh })
-	if ag.starting && len(paged) > 0 && (unheard >= most || ag.open) && now-max(ag.patientFrom, paged[len(paged)-most]) < local.AnswerWait {
+	if ag.starting && anyListed && (unheard >= most || ag.open) && now-max(ag.patientFrom, mostPaged) < local.AnswerWait {
 		return
 	}
 	// The answers that the start has had so far leave out the added keys, and it has long given up on those that it put off.
@@ -323,10 +324,11 @@ func (ag *Agreement) tally() {
 			}
 		}
 	}
-	most, unheard, changed, relisted := ag.node.Trust.Majority(), len(ag.views)-len(heard), false, false
+	changed, relisted := false, false
 	for f, count := range votes {
-		stands := count >= most || ag.facts[f] && count+unheard >= most
-		ag.open = ag.open || count < most && count+unheard >= most
+		vote := quorum.Tally{Yes: count, No: len(heard) - count, Silent: len(ag.views) - len(heard)}
+		stands := vote.Won() || ag.facts[f] && vote.Pending()
+		ag.open = ag.open || vote.Pending()
 		if stands == ag.facts[f] {
 			continue
 		}
@@ -344,8 +346,8 @@ func (ag *Agreement) tally() {
 	}
 	for key, times := range sealAt {
 		// Most have sealed the key by then. The margin keeps the trusted nodes from following each other's rounding.
-		if slices.Sort(times); len(times) >= most && times[most-1] < ag.node.Store.SealTime(key)-keysEvery {
-			ag.node.Store.SealBy(key, times[most-1])
+		if at, told := quorum.UpperMedian(times, len(ag.views)); told && at < ag.node.Store.SealTime(key)-keysEvery {
+			ag.node.Store.SealBy(key, at)
 		}
 	}
 }

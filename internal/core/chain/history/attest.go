@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -67,7 +68,7 @@ func (fs *ExpiredForks) pollOf(name wire.Producer) *endPoll {
 
 func (fs *ExpiredForks) beginRound(p *endPoll) {
 	p.pause = pollPauses.Next(p.pause)
-	p.due, p.salt, p.needed = fs.node.Now()+p.pause, fs.node.Env.Rand.Uint64(), len(fs.node.Contacts())/2+1
+	p.due, p.salt, p.needed = fs.node.Now()+p.pause, fs.node.Env.Rand.Uint64(), quorum.Majority(len(fs.node.Contacts()))
 	p.awaited, p.saved, p.beside = nil, map[uint64]int{}, map[wire.SavedEnd]int{}
 	asked := slices.Concat(fs.node.Table.Private(), fs.node.Contacts())
 	if fs.node.Table.BehindSentries() {

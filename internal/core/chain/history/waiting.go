@@ -2,10 +2,10 @@ package history
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -46,11 +46,11 @@ func (bs *Bases) NoteWaiting(l *logs.Log, r *heads.Row, h wire.Head) {
 			numbers = append(numbers, w.after)
 		}
 	}
-	if !bs.polled(l, respondents) || len(numbers) <= respondents.Count/2 {
+	after, mostWait := quorum.UpperMedian(numbers, respondents.Count)
+	if !bs.polled(l, respondents) || !mostWait {
 		return
 	}
-	slices.Sort(numbers)
-	base := max(1, numbers[respondents.Count/2])
+	base := max(1, after)
 	bs.node.Env.Log.Warn("most peers wait for a block that this node has skipped, so its history begins earlier", "producer", l.Key, "first", base)
 	o.waiting = nil
 	bs.noteCheckpointed(l, base-1)

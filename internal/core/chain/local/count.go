@@ -1,11 +1,5 @@
 package local
 
-// OverHalf reports whether the holders are a majority.
-func OverHalf(holders, respondents int) bool { return 2*holders > respondents }
-
-// OverAThird reports whether they are more than a third.
-func OverAThird(holders, respondents int) bool { return 3*holders > respondents }
-
 // Count returns how many items match.
 func Count[T any](items []T, match func(T) bool) (n int) {
 	for _, item := range items {

@@ -84,8 +84,8 @@ func (ks *Keys) Unconfirmed(respondents heads.Respondents) (keep []store.Positio
 			continue
 		case ks.readiness.Starting():
 			// It has not asked for receipts yet, and may need the room to get that far.
-			if most := ks.heads.Median(l, respondents); most != nil {
-				safe = max(safe, most.Through)
+			if through, held := ks.heads.Median(l, respondents); held {
+				safe = max(safe, through)
 			}
 		case ks.node.Network.Confirmations == 0 || elsewhere:
 			continue // if the key has gone on elsewhere, no confirmation need ever come through this node

@@ -14,7 +14,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
-	"github.com/larkcast/larkcast/internal/core/chain/quorum"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/readiness"
 	"github.com/larkcast/larkcast/internal/core/chain/replica"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
@@ -34,7 +34,7 @@ type Keys struct {
 	wants     *intake.Wants
 	saver     *intake.Saver
 	heads     *heads.Table
-	memory    *quorum.Memory
+	memory    *peers.Memory
 	bases     *history.Bases
 	endings   *history.Endings
 	receipts  *replica.Receipts
@@ -81,7 +81,7 @@ func New(node *local.Node, signers []signer.Signer, confirmed map[ident.Key]stor
 // Connect names the other parts. Call it once, before anything else.
 func (ks *Keys) Connect(
 	logs *logs.Set, limiter *limits.Limiter, wants *intake.Wants, saver *intake.Saver, heads *heads.Table,
-	memory *quorum.Memory, bases *history.Bases, endings *history.Endings, receipts *replica.Receipts, records *replica.Records,
+	memory *peers.Memory, bases *history.Bases, endings *history.Endings, receipts *replica.Receipts, records *replica.Records,
 	readiness *readiness.Tracker, upkeep Upkeep,
 ) {
 	ks.logs, ks.limiter, ks.wants, ks.saver, ks.heads = logs, limiter, wants, saver, heads

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -30,11 +31,10 @@ func (b peerBases) reachedBy(count int, respondents heads.Respondents) uint64 {
 			bases = append(bases, base)
 		}
 	}
-	if len(bases) < count {
-		return 1
+	if base, reached := quorum.Highest(bases, count); reached {
+		return base
 	}
-	slices.Sort(bases)
-	return bases[len(bases)-count]
+	return 1
 }
 
 // mayHaveExpired is false for a number that the node holds only in versions inside the window. A receipt's base just
@@ -64,7 +64,7 @@ func (ks *Keys) strandedBelow(p *publisher) uint64 {
 		return 1
 	}
 	respondents := ks.heads.Respondents()
-	return p.peerBases.reachedBy(max(respondents.Count/2, respondents.Count-max(1, ks.node.Network.Confirmations))+1, respondents)
+	return p.peerBases.reachedBy(max(quorum.Majority(respondents.Count), respondents.Count-max(1, ks.node.Network.Confirmations)+1), respondents)
 }
 
 // stranded returns the lowest block that a key has lately signed here, or still awaits, and that may not spread. It may be nil.

@@ -79,7 +79,8 @@ func (c *census) open() bool { return c != nil && c.inquiry.Open() }
 // shareHeard returns the part of the network that has been heard since a draft came. A node behind sentries, or one that has long been
 // cut off, takes its side for the whole. So if the block will need trusted nodes, their share counts too, and they are asked.
 func (ks *Keys) shareHeard(d *draft) float64 {
-	share := ks.memory.HeardShare(d.called)
+	nodesHeard, nodes := ks.memory.HeardSince(d.called)
+	share := float64(nodesHeard) / float64(nodes)
 	if ks.trustedNeeded() == 0 {
 		return share
 	}

@@ -1,192 +1,68 @@
-// Package quorum says whether some peers stand for the network, by the nodes that this one remembers and its bootstrap list.
+// Package quorum counts votes. Every majority, share and median of the chain is worked out here, so that
+// the rules for ties and for silent voters stand in one place. It has no state, and knows nothing of nodes.
 //
-// Invariants:
-//   - A quorum depends on answers alone, never on time.
-//   - A start counts only the peers that are on disk, so a sleep is like a restart.
+// A count is always out of an electorate that the caller names. A voter that has said nothing is part of
+// the electorate, and so counts against.
 package quorum
 
 import (
-	"net/netip"
+	"cmp"
 	"slices"
-
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
-	"github.com/larkcast/larkcast/internal/core/chain/local"
-	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/core/mesh/session"
-	"github.com/larkcast/larkcast/internal/env"
-	"github.com/larkcast/larkcast/internal/proto/ident"
-	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// Memory is the reachable nodes nearest to this one, which are the likeliest to be its contacts again.
-// A node whose store has none falls back on the addresses of its peers file, which have no keys.
-//
-// Invariant: a start ends only once the disk has them, and until the memory is full each newcomer is written at
-// once. A node that came back remembering few would take those few for the network.
-type Memory struct {
-	node      *local.Node
-	heads     *heads.Table
-	readiness Readiness
-	upkeep    Upkeep
+// Majority returns the fewest votes that are over half of an electorate. Any two majorities share a voter.
+func Majority(electorate int) int { return electorate/2 + 1 }
 
-	others  []store.Peer // replaced, never changed
-	self    bool         // this node is one of them
-	several bool         // there have been two others or more in this run
-	seen    map[ident.Key]env.Time
-	revised env.Time
-	reviser *env.Timer
-	unsaved []store.Peer // what the store is to be given, or nil
+// Share reports whether some votes are enough of an electorate. Exactly the share is never enough.
+type Share func(votes, electorate int) bool
 
-	contacts    map[ident.Key]*contact
-	started     bool // the run's first start has ended
-	outnumbered bool // as of the last tick
-	waived      bool // by the operator, until that ends
-	// oneSided is when the node was last starting, or missed over a quarter of its contacts.
-	oneSided env.Time
-	// unsure says that too few contacts had just been heard, when a peer last doubted it.
-	unsure  bool
-	doubted env.Time
-	called  env.Time // when it last pinged them for a peer's last call
-	jury    []*heads.Row
-	// lastCall is when the present start was first about to end on a jury's word, or zero.
-	lastCall env.Time
-	// hadMajority says that most have answered in the present start. The memory grows before that ends.
-	hadMajority bool
+// OverAQuarter is a Share.
+func OverAQuarter(votes, electorate int) bool { return 4*votes > electorate }
 
-	file      []netip.AddrPort // the addresses of the peers file, until the store has taken over
-	lost      bool             // an earlier run had peers, whose addresses are all damaged
-	bootstrap []BootstrapName
-}
+// OverAThird is a Share.
+func OverAThird(votes, electorate int) bool { return 3*votes > electorate }
 
-// New returns a Memory that is empty until Recall. file is the addresses of the peers file, and lost says that those are damaged.
-func New(node *local.Node, bootstrap []BootstrapName, file []netip.AddrPort, lost bool) *Memory {
-	mem := &Memory{node: node, contacts: map[ident.Key]*contact{}}
-	mem.bootstrap, mem.file, mem.lost = bootstrap, file, lost
-	mem.seen, mem.reviser = map[ident.Key]env.Time{}, mem.node.Env.NewTimer(mem.followPeers)
-	return mem
-}
+// OverHalf is the Share of a Majority.
+func OverHalf(votes, electorate int) bool { return 2*votes > electorate }
 
-// Connect names the other parts. Call it once, before anything else.
-func (mem *Memory) Connect(heads *heads.Table, readiness Readiness, upkeep Upkeep) {
-	mem.heads, mem.readiness, mem.upkeep = heads, readiness, upkeep
-}
+// OverTwoThirds is a Share.
+func OverTwoThirds(votes, electorate int) bool { return 3*votes > 2*electorate }
 
-// Quorum reports whether some rows stand for the network. It depends on answers alone, never on time.
-//
-// Ready peers serve a running network. The two majorities start a whole one, since they need no ready peer,
-// and the nodes that get ready by them then serve the rest.
-func (mem *Memory) Quorum(has func(*heads.Row) bool) bool { return mem.quorum(has, has) }
+// OverThreeQuarters is a Share.
+func OverThreeQuarters(votes, electorate int) bool { return 4*votes > 3*electorate }
 
-// quorum is Quorum, in which only some of the rows may count as ready peers.
-func (mem *Memory) quorum(has, mayVouch func(*heads.Row) bool) bool {
-	switch {
-	case mem.node.Table.BehindSentries():
-		return mem.ReadySubnets(mayVouch) > 0
-	case mem.ReadySubnets(mayVouch) >= mem.ReadyNeeded():
-		return true
-	case mem.RemembersOthers():
-		return mem.mostRemembered(has)
-	case mem.node.Network.Confirmations == 0 && mem.NoOtherBootstrap():
-		return true
-	case mem.lost:
-		// It is no new node, and cannot tell what most of its peers would be. But nodes that are all in that state
-		// would wait for each other for good, so they stand in for ready peers once a new node would be ready.
-		standsIn := func(r *heads.Row) bool { return mayVouch(r) && (r.Ready || r.PeersLost) }
-		return mem.subnets(standsIn) >= mem.ReadyNeeded() && mem.mostBootstrap(has)
-	default:
-		return mem.heads.Count(has) > 0 && mem.mostBootstrap(has)
+// Tally is a vote that needs a Majority, and in which some have yet to answer.
+type Tally struct{ Yes, No, Silent int }
+
+// Won reports whether a majority has said yes.
+func (t Tally) Won() bool { return OverHalf(t.Yes, t.Yes+t.No+t.Silent) }
+
+// Lost reports whether no majority can say yes any more. A tie is lost.
+func (t Tally) Lost() bool { return !OverHalf(t.Yes+t.Silent, t.Yes+t.No+t.Silent) }
+
+// Pending reports whether the silent voters can still decide it.
+func (t Tally) Pending() bool { return !t.Won() && !t.Lost() }
+
+// Highest returns the highest value that at least n of the values reach. It sorts them.
+// If there are fewer than n, it returns zero and false.
+func Highest[T cmp.Ordered](values []T, n int) (T, bool) { return Lowest(values, len(values)-n+1) }
+
+// Lowest returns the lowest value that at least n of the values do not exceed, and is otherwise like Highest.
+func Lowest[T cmp.Ordered](values []T, n int) (_ T, ok bool) {
+	if n < 1 || n > len(values) {
+		return *new(T), false
 	}
+	slices.Sort(values)
+	return values[n-1], true
 }
 
-// ReadyNeeded returns how many ready peers make a quorum. A network that needs fewer replicas may have no more.
-func (mem *Memory) ReadyNeeded() int {
-	if n := mem.node.Network.Confirmations; n > 0 {
-		return min(n, local.Several)
-	}
-	return local.Several
+// Median returns the highest value that a majority of an electorate reaches, given the values of those that have one.
+// Of an even number that is the lower median, so no minority can raise it. It is otherwise like Highest.
+func Median[T cmp.Ordered](values []T, electorate int) (T, bool) {
+	return Highest(values, Majority(electorate))
 }
 
-// ReadySubnets is subnets for the ready peers among some rows.
-func (mem *Memory) ReadySubnets(has func(*heads.Row) bool) int {
-	return mem.subnets(func(r *heads.Row) bool { return r.Ready && has(r) })
-}
-
-// subnets counts the peers of some rows that the node chose, up to several. Those of one subnet count once.
-// A private peer does not count, since it is ready only by its sentries' word. It is known by its key, since its row outlasts its session.
-func (mem *Memory) subnets(has func(*heads.Row) bool) int {
-	var subnets []session.Subnet
-	public := mem.inPublicNetwork()
-	var keys []ident.Key // a peer that has moved may have a row for each address
-	for _, r := range mem.heads.Rows() {
-		if len(subnets) == local.Several {
-			break
-		}
-		if !r.Chosen || !has(r) || slices.Contains(keys, r.Peer.Key) || slices.Contains(mem.node.PrivatePeers, r.Peer.Key) {
-			continue
-		}
-		// A private network may have only one subnet.
-		if subnet := session.AnySubnetOf(mem.node.Table.Origin(r.Peer)); !public || !slices.Contains(subnets, subnet) {
-			subnets = append(subnets, subnet)
-			keys = append(keys, r.Peer.Key)
-		}
-	}
-	return len(subnets)
-}
-
-// inPublicNetwork reports whether the node has met a peer at a public address, or most of its bootstrap addresses are public.
-// A few listed addresses that have never answered say nothing about where the network is.
-func (mem *Memory) inPublicNetwork() bool {
-	public := func(addr netip.AddrPort) bool { return session.ScopeOf(addr) == session.Public }
-	var listed []netip.AddrPort
-	for _, name := range mem.bootstrap {
-		listed = append(listed, name.Others...)
-	}
-	return mem.heads.Count(func(r *heads.Row) bool { return public(r.Peer.Addr) }) > 0 ||
-		slices.ContainsFunc(mem.others, func(known store.Peer) bool { return public(known.Addr) && !mem.isSelf(known) }) ||
-		2*local.Count(listed, public) > len(listed)
-}
-
-// mostRemembered reports whether the rows are over half of the nodes that this one remembers. A reachable
-// node is among those that others remember, so it counts itself: any two such majorities then meet.
-func (mem *Memory) mostRemembered(has func(*heads.Row) bool) bool {
-	var peers []*peer.Peer
-	fromFile := !HasKey(mem.others[0]) // who is at those addresses may turn out after a row is made
-	for _, r := range mem.heads.Rows() {
-		if (r.Remembered || fromFile) && has(r) {
-			peers = append(peers, r.Peer)
-		}
-	}
-	self, all := mem.countsItself(), 0
-	answered := map[ident.Key]bool{} // a node that is at two addresses counts once
-	for _, known := range mem.others {
-		if mem.isSelf(known) {
-			self = true
-			continue
-		}
-		all++
-		if i := slices.IndexFunc(peers, func(p *peer.Peer) bool { return mem.isPeer(known, p) }); i >= 0 {
-			answered[peers[i].Key] = true
-		}
-	}
-	return 2*(len(answered)+local.One(self)) > all+local.One(self)
-}
-
-// AwaitsUnlocated reports whether a listed or remembered node has not answered, though the roll call may miss nobody:
-// its name does not resolve, or another node has its address now. It may yet be found, or call.
-func (mem *Memory) AwaitsUnlocated() bool {
-	unresolved := func(name BootstrapName) bool { return len(name.Own)+len(name.Others) == 0 }
-	unmet := func(known store.Peer) bool {
-		return HasKey(known) && mem.heads.Count(func(r *heads.Row) bool { return r.Peer.Key == known.Key }) == 0
-	}
-	return slices.ContainsFunc(mem.bootstrap, unresolved) || !mem.node.Table.BehindSentries() && slices.ContainsFunc(mem.others, unmet)
-}
-
-// Readiness is what this package needs of readiness.Tracker, which knows whether the node has caught up.
-type Readiness interface {
-	Starting() bool
-}
-
-// Upkeep is what this package needs of upkeep.Keeper, which prunes the store and writes its small state.
-type Upkeep interface {
-	Run()
+// UpperMedian returns the lowest value that a majority does not exceed, so no minority can lower it. It is otherwise like Median.
+func UpperMedian[T cmp.Ordered](values []T, electorate int) (T, bool) {
+	return Lowest(values, Majority(electorate))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
@@ -54,8 +55,8 @@ func (tr *Tracker) oneOfSeveral(producer ident.Key) bool {
 // datagram could make the node ready for a moment.
 func (tr *Tracker) keepsUp() bool {
 	now := tr.node.Now()
-	all, _ := tr.heads.Lags(local.OverHalf, (*heads.Row).HasSay, tr.heads.MayBeOverdue)
-	current, _ := tr.heads.Lags(local.OverHalf, func(r *heads.Row) bool { return r.Answers(now) }, tr.heads.MayBeOverdue)
+	all, _ := tr.heads.Lags(quorum.OverHalf, (*heads.Row).HasSay, tr.heads.MayBeOverdue)
+	current, _ := tr.heads.Lags(quorum.OverHalf, func(r *heads.Row) bool { return r.Answers(now) }, tr.heads.MayBeOverdue)
 	return !tr.disabling(all) && !tr.disabling(current)
 }
 
@@ -76,7 +77,7 @@ func (tr *Tracker) narrowlyClear() bool {
 	if trailed == 0 || tr.node.Now()-trailed >= local.LateAfter {
 		return false
 	}
-	likely, _ := tr.heads.Lags(local.OverAThird, (*heads.Row).HasSay, tr.heads.MayBeOverdue)
+	likely, _ := tr.heads.Lags(quorum.OverAThird, (*heads.Row).HasSay, tr.heads.MayBeOverdue)
 	return tr.disabling(likely)
 }
 
@@ -99,8 +100,8 @@ func (tr *Tracker) Alarm() {
 		return
 	}
 	tr.alarmed = now
-	switch likely := tr.likelyBehind(local.OverAThird); {
-	case likely && !tr.likelyBehind(overTwoThirds): // a sample could fall on either side of half
+	switch likely := tr.likelyBehind(quorum.OverAThird); {
+	case likely && !tr.likelyBehind(quorum.OverTwoThirds): // a sample could fall on either side of half
 		tr.heads.PollMore(max(census, len(tr.node.Contacts())), local.TickEvery/4)
 	case likely || urgent:
 		tr.heads.PollMore(census, local.TickEvery/4)
@@ -110,12 +111,10 @@ func (tr *Tracker) Alarm() {
 	tr.node.ReviewWithin(local.ReviewEvery)
 }
 
-func overTwoThirds(holders, respondents int) bool { return 3*holders > 2*respondents }
-
 // likelyBehind reports whether a ready node may be behind by the answers that it lacks, or that it will have in a moment:
 // some peer has long held a block that it lacks, and a share are ahead of it. For an unlisted producer that share
 // is enough: the age of its block is unknown, and a sample may miss the first peers that have held it for long.
-func (tr *Tracker) likelyBehind(share heads.Share) bool {
+func (tr *Tracker) likelyBehind(share quorum.Share) bool {
 	if tr.lapse != "" {
 		return false
 	}
@@ -164,7 +163,7 @@ func (tr *Tracker) starves() bool {
 //
 // Invariant: only an answer clears a suspicion. It outlasts any silence, so the first answers after one settle it at once.
 func (tr *Tracker) reviewSuspicion(answered bool) bool {
-	if _, accused := tr.heads.Lags(local.OverHalf, (*heads.Row).HasSay, tr.heads.Overdue); accused {
+	if _, accused := tr.heads.Lags(quorum.OverHalf, (*heads.Row).HasSay, tr.heads.Overdue); accused {
 		tr.suspected = min(tr.suspected, tr.node.Now())
 	} else if tr.suspected != env.Never && answered && tr.keepsUp() {
 		tr.suspected = env.Never

@@ -13,7 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
-	"github.com/larkcast/larkcast/internal/core/chain/quorum"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/replica"
 	"github.com/larkcast/larkcast/internal/env"
 )
@@ -25,7 +25,7 @@ type Tracker struct {
 	wants   *intake.Wants
 	saver   *intake.Saver
 	heads   *heads.Table
-	memory  *quorum.Memory
+	memory  *peers.Memory
 	bases   *history.Bases
 	endings *history.Endings
 	records *replica.Records
@@ -54,7 +54,7 @@ func New(node *local.Node) *Tracker { return &Tracker{node: node} }
 
 // Connect names the other parts. Call it once, before anything else.
 func (tr *Tracker) Connect(
-	limiter *limits.Limiter, wants *intake.Wants, saver *intake.Saver, heads *heads.Table, memory *quorum.Memory,
+	limiter *limits.Limiter, wants *intake.Wants, saver *intake.Saver, heads *heads.Table, memory *peers.Memory,
 	bases *history.Bases, endings *history.Endings, records *replica.Records, keys Keys, upkeep Upkeep,
 ) {
 	tr.limiter, tr.wants, tr.saver, tr.heads, tr.memory = limiter, wants, saver, heads, memory

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
@@ -103,7 +104,7 @@ func (rc *Receipts) relayInwards(a *request, l *logs.Log) {
 func (rc *Receipts) NeedsPrivatePeers(since env.Time) bool {
 	answers := func(p *peer.Peer) bool { return !p.Gone && !p.Suspect() }
 	return len(rc.node.Table.Private()) > 0 && local.Count(rc.node.Contacts(), answers) < rc.node.Network.Confirmations &&
-		rc.memory.HeardShare(since) > 0.5
+		quorum.OverHalf(rc.memory.HeardSince(since))
 }
 
 // keepRequest adds a request, in place of the one that it repeats. If there is no room, the peer that has the most loses its oldest.

@@ -10,7 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
-	"github.com/larkcast/larkcast/internal/core/chain/quorum"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -26,7 +26,7 @@ type Records struct {
 	wants   *intake.Wants
 	saver   *intake.Saver
 	heads   *heads.Table
-	memory  *quorum.Memory
+	memory  *peers.Memory
 	bases   *history.Bases
 	endings *history.Endings
 
@@ -46,7 +46,7 @@ func NewRecords(node *local.Node) *Records {
 
 // Connect names the other parts. Call it once, before anything else.
 func (rec *Records) Connect(
-	logs *logs.Set, wants *intake.Wants, saver *intake.Saver, heads *heads.Table, memory *quorum.Memory,
+	logs *logs.Set, wants *intake.Wants, saver *intake.Saver, heads *heads.Table, memory *peers.Memory,
 	bases *history.Bases, endings *history.Endings,
 ) {
 	rec.logs, rec.wants, rec.saver, rec.heads, rec.memory = logs, wants, saver, heads, memory

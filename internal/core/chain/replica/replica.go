@@ -14,7 +14,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
-	"github.com/larkcast/larkcast/internal/core/chain/quorum"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -25,7 +25,7 @@ type Receipts struct {
 	logs   *logs.Set
 	wants  *intake.Wants
 	bases  logs.Bases
-	memory *quorum.Memory
+	memory *peers.Memory
 
 	requests logs.Slot[requests]
 	relayed  []*logs.Log // the producers whose Confirms the node has lately passed on
@@ -43,7 +43,7 @@ func NewReceipts(node *local.Node) *Receipts {
 }
 
 // Connect names the other parts. Call it once, before anything else.
-func (rc *Receipts) Connect(logs *logs.Set, wants *intake.Wants, bases logs.Bases, memory *quorum.Memory) {
+func (rc *Receipts) Connect(logs *logs.Set, wants *intake.Wants, bases logs.Bases, memory *peers.Memory) {
 	rc.logs, rc.wants, rc.bases, rc.memory = logs, wants, bases, memory
 }
 

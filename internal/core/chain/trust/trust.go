@@ -10,6 +10,7 @@ import (
 	"crypto/ed25519"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
@@ -102,7 +103,7 @@ func (t *Nodes) Trusts(key ident.Key) bool { return t.IsListed(key) || t.IsOwn(k
 func (t *Nodes) SelfListed() bool { return t.IsListed(t.self) }
 
 // Majority returns how many of the listed nodes are most of them.
-func (t *Nodes) Majority() int { return len(t.listed)/2 + 1 }
+func (t *Nodes) Majority() int { return quorum.Majority(len(t.listed)) }
 
 // Kept returns the open sessions that are always kept: two with listed nodes that are ready, any with those before them that are not, and those with the operator's own.
 // They need not be in the routing table. Behind sentries there are none.

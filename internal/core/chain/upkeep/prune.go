@@ -2,10 +2,10 @@ package upkeep
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -27,21 +27,20 @@ func (kp *Keeper) pruning() func() error {
 func (kp *Keeper) peersRanges(respondents heads.Respondents) map[ident.Key]store.PeersRange {
 	ranges := map[ident.Key]store.PeersRange{}
 	noteBeginnings := func(key ident.Key, told []wire.Head) {
-		most := respondents.Count/2 + 1
-		if !kp.readiness.Informed() || len(told) < most {
+		if !kp.readiness.Informed() || !quorum.OverHalf(len(told), respondents.Count) {
 			return
 		}
 		var bases, starts []uint64
 		for _, h := range told {
 			bases, starts = append(bases, h.Base), append(starts, h.Start)
 		}
-		slices.Sort(bases)
-		slices.Sort(starts)
-		ranges[key] = store.PeersRange{First: bases[len(bases)-most], Start: starts[len(starts)-most], Last: ranges[key].Last}
+		first, _ := quorum.Median(bases, respondents.Count)
+		start, _ := quorum.Median(starts, respondents.Count)
+		ranges[key] = store.PeersRange{First: first, Start: start, Last: ranges[key].Last}
 	}
 	for _, l := range kp.heads.Claimed() {
-		if most := kp.heads.Median(l, respondents); most != nil {
-			ranges[l.Key] = store.PeersRange{Last: most.Through}
+		if through, held := kp.heads.Median(l, respondents); held {
+			ranges[l.Key] = store.PeersRange{Last: through}
 		}
 		var told []wire.Head
 		for _, cl := range kp.heads.Claims(l) {

@@ -14,8 +14,8 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/publish"
-	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/chain/readiness"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -30,7 +30,7 @@ type Keeper struct {
 	wants     *intake.Wants
 	saver     *intake.Saver
 	heads     *heads.Table
-	memory    *quorum.Memory
+	memory    *peers.Memory
 	bases     *history.Bases
 	endings   *history.Endings
 	readiness *readiness.Tracker
@@ -54,7 +54,7 @@ func New(node *local.Node) *Keeper {
 // Connect names the other parts. Call it once, before anything else.
 func (kp *Keeper) Connect(
 	logs *logs.Set, limiter *limits.Limiter, wants *intake.Wants, saver *intake.Saver, heads *heads.Table,
-	memory *quorum.Memory, bases *history.Bases, endings *history.Endings, readiness *readiness.Tracker, keys *publish.Keys,
+	memory *peers.Memory, bases *history.Bases, endings *history.Endings, readiness *readiness.Tracker, keys *publish.Keys,
 ) {
 	kp.logs, kp.limiter, kp.wants, kp.saver, kp.heads = logs, limiter, wants, saver, heads
 	kp.memory, kp.bases, kp.endings, kp.readiness, kp.keys = memory, bases, endings, readiness, keys

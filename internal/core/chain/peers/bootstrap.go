@@ -1,4 +1,4 @@
-package quorum
+package peers
 
 import (
 	"maps"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -151,7 +152,7 @@ func (mem *Memory) mostBootstrap(has func(*heads.Row) bool) bool {
 				answered += local.One(key == mem.node.Self || mem.heads.Count(func(r *heads.Row) bool { return r.Peer.Key == key && has(r) }) > 0)
 			}
 		}
-		return all == 0 || 2*answered > all
+		return all == 0 || quorum.OverHalf(answered, all)
 	}
 	nodes := mem.bootstrapHosts()
 	mostNodes := mostOf(nodes) || mostOf(ofFamily(nodes, netip.Addr.Is4)) && mostOf(ofFamily(nodes, netip.Addr.Is6))

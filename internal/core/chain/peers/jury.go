@@ -1,4 +1,4 @@
-package quorum
+package peers
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/env"
 )
 
@@ -51,7 +52,7 @@ func (mem *Memory) SureQuorum(has func(*heads.Row) bool, doubt bool) bool {
 	}
 	heard := local.Count(mem.jury, func(r *heads.Row) bool { return r.MadeSure })
 	against := local.Count(mem.jury, func(r *heads.Row) bool { return r.MadeSure && r.Outnumbered })
-	overruled := (against > 0 || doubt && len(mem.jury) > 0) && 2*against >= heard
+	overruled := (against > 0 || doubt && len(mem.jury) > 0) && !quorum.OverHalf(heard-against, heard)
 	return mem.quorum(has, func(r *heads.Row) bool { return has(r) && !r.Outnumbered && !overruled })
 }
 
@@ -84,7 +85,7 @@ func (mem *Memory) AwaitsLastCall() bool {
 			pending = append(pending, r)
 		}
 	}
-	if 2*sure > len(mem.jury) { // sentries have no seats
+	if quorum.OverHalf(sure, len(mem.jury)) { // sentries have no seats
 		return false
 	}
 	for _, r := range pending {

@@ -1,4 +1,4 @@
-package quorum
+package peers
 
 import (
 	"maps"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -92,7 +93,7 @@ func (mem *Memory) missesAQuarter() bool {
 	for _, c := range mem.contacts {
 		silent += local.One(c.silent)
 	}
-	return 4*silent > len(mem.contacts)
+	return quorum.OverAQuarter(silent, len(mem.contacts))
 }
 
 // OneSidedSince reports whether, since a time, the node may have filled its table from the small side of a partition.
@@ -169,7 +170,7 @@ func (mem *Memory) lostMost(heardBefore env.Time, withNAT bool) bool {
 	for i, first := range silent {
 		lost, left := countUpTo(silent, first+suddenly)-i, self+countUpTo(present, first)
 		left += local.Count(stopped, func(c *contact) bool { return mem.presentSince(c) <= first && first < c.heard })
-		if lost > left && (anyNear(members, first) || !mem.producersStayed(first, heardBefore)) {
+		if quorum.OverHalf(lost, lost+left) && (anyNear(members, first) || !mem.producersStayed(first, heardBefore)) {
 			return true
 		}
 	}

@@ -1,4 +1,4 @@
-package quorum
+package peers
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -158,7 +159,7 @@ func (mem *Memory) Majority() (peers []*peer.Peer, most int) {
 	distance := func(p *peer.Peer) uint64 { return p.ID.Top() ^ mem.node.ID.Top() }
 	peers = slices.SortedFunc(slices.Values(mem.memorable()), func(a, b *peer.Peer) int { return cmp.Compare(distance(a), distance(b)) })
 	peers = peers[:min(len(peers), maxRemembered)]
-	return peers, (max(len(peers), len(mem.others))+1)/2 + 1
+	return peers, quorum.Majority(max(len(peers), len(mem.others)) + 1)
 }
 
 // CutOff reports whether this node and the peers that answer it are not most of the network.
@@ -167,11 +168,10 @@ func (mem *Memory) CutOff() bool {
 	return 1+len(peers)-local.Count(peers, (*peer.Peer).Suspect) < most
 }
 
-// HeardShare returns the part of the network that this node and the peers heard since a time make up.
-func (mem *Memory) HeardShare(since env.Time) float64 {
+// HeardSince counts this node and the peers heard since a time, and the nodes that stand for the network.
+func (mem *Memory) HeardSince(since env.Time) (heard, of int) {
 	peers, _ := mem.Majority()
-	heard := local.Count(peers, func(p *peer.Peer) bool { return p.Heard >= since })
-	return float64(1+heard) / float64(1+max(len(peers), len(mem.others)))
+	return 1 + local.Count(peers, func(p *peer.Peer) bool { return p.Heard >= since }), 1 + max(len(peers), len(mem.others))
 }
 
 // Remember adds the node's peers to its memory.

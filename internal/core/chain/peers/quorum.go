@@ -1,0 +1,193 @@
+// Package peers says whether some peers stand for the network, by the nodes that this one remembers and its bootstrap list.
+//
+// Invariants:
+//   - A quorum depends on answers alone, never on time.
+//   - A start counts only the peers that are on disk, so a sleep is like a restart.
+package peers
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// Memory is the reachable nodes nearest to this one, which are the likeliest to be its contacts again.
+// A node whose store has none falls back on the addresses of its peers file, which have no keys.
+//
+// Invariant: a start ends only once the disk has them, and until the memory is full each newcomer is written at
+// once. A node that came back remembering few would take those few for the network.
+type Memory struct {
+	node      *local.Node
+	heads     *heads.Table
+	readiness Readiness
+	upkeep    Upkeep
+
+	others  []store.Peer // replaced, never changed
+	self    bool         // this node is one of them
+	several bool         // there have been two others or more in this run
+	seen    map[ident.Key]env.Time
+	revised env.Time
+	reviser *env.Timer
+	unsaved []store.Peer // what the store is to be given, or nil
+
+	contacts    map[ident.Key]*contact
+	started     bool // the run's first start has ended
+	outnumbered bool // as of the last tick
+	waived      bool // by the operator, until that ends
+	// oneSided is when the node was last starting, or missed over a quarter of its contacts.
+	oneSided env.Time
+	// unsure says that too few contacts had just been heard, when a peer last doubted it.
+	unsure  bool
+	doubted env.Time
+	called  env.Time // when it last pinged them for a peer's last call
+	jury    []*heads.Row
+	// lastCall is when the present start was first about to end on a jury's word, or zero.
+	lastCall env.Time
+	// hadMajority says that most have answered in the present start. The memory grows before that ends.
+	hadMajority bool
+
+	file      []netip.AddrPort // the addresses of the peers file, until the store has taken over
+	lost      bool             // an earlier run had peers, whose addresses are all damaged
+	bootstrap []BootstrapName
+}
+
+// New returns a Memory that is empty until Recall. file is the addresses of the peers file, and lost says that those are damaged.
+func New(node *local.Node, bootstrap []BootstrapName, file []netip.AddrPort, lost bool) *Memory {
+	mem := &Memory{node: node, contacts: map[ident.Key]*contact{}}
+	mem.bootstrap, mem.file, mem.lost = bootstrap, file, lost
+	mem.seen, mem.reviser = map[ident.Key]env.Time{}, mem.node.Env.NewTimer(mem.followPeers)
+	return mem
+}
+
+// Connect names the other parts. Call it once, before anything else.
+func (mem *Memory) Connect(heads *heads.Table, readiness Readiness, upkeep Upkeep) {
+	mem.heads, mem.readiness, mem.upkeep = heads, readiness, upkeep
+}
+
+// Quorum reports whether some rows stand for the network. It depends on answers alone, never on time.
+//
+// Ready peers serve a running network. The two majorities start a whole one, since they need no ready peer,
+// and the nodes that get ready by them then serve the rest.
+func (mem *Memory) Quorum(has func(*heads.Row) bool) bool { return mem.quorum(has, has) }
+
+// quorum is Quorum, in which only some of the rows may count as ready peers.
+func (mem *Memory) quorum(has, mayVouch func(*heads.Row) bool) bool {
+	switch {
+	case mem.node.Table.BehindSentries():
+		return mem.ReadySubnets(mayVouch) > 0
+	case mem.ReadySubnets(mayVouch) >= mem.ReadyNeeded():
+		return true
+	case mem.RemembersOthers():
+		return mem.mostRemembered(has)
+	case mem.node.Network.Confirmations == 0 && mem.NoOtherBootstrap():
+		return true
+	case mem.lost:
+		// It is no new node, and cannot tell what most of its peers would be. But nodes that are all in that state
+		// would wait for each other for good, so they stand in for ready peers once a new node would be ready.
+		standsIn := func(r *heads.Row) bool { return mayVouch(r) && (r.Ready || r.PeersLost) }
+		return mem.subnets(standsIn) >= mem.ReadyNeeded() && mem.mostBootstrap(has)
+	default:
+		return mem.heads.Count(has) > 0 && mem.mostBootstrap(has)
+	}
+}
+
+// ReadyNeeded returns how many ready peers make a quorum. A network that needs fewer replicas may have no more.
+func (mem *Memory) ReadyNeeded() int {
+	if n := mem.node.Network.Confirmations; n > 0 {
+		return min(n, local.Several)
+	}
+	return local.Several
+}
+
+// ReadySubnets is subnets for the ready peers among some rows.
+func (mem *Memory) ReadySubnets(has func(*heads.Row) bool) int {
+	return mem.subnets(func(r *heads.Row) bool { return r.Ready && has(r) })
+}
+
+// subnets counts the peers of some rows that the node chose, up to several. Those of one subnet count once.
+// A private peer does not count, since it is ready only by its sentries' word. It is known by its key, since its row outlasts its session.
+func (mem *Memory) subnets(has func(*heads.Row) bool) int {
+	var subnets []session.Subnet
+	public := mem.inPublicNetwork()
+	var keys []ident.Key // a peer that has moved may have a row for each address
+	for _, r := range mem.heads.Rows() {
+		if len(subnets) == local.Several {
+			break
+		}
+		if !r.Chosen || !has(r) || slices.Contains(keys, r.Peer.Key) || slices.Contains(mem.node.PrivatePeers, r.Peer.Key) {
+			continue
+		}
+		// A private network may have only one subnet.
+		if subnet := session.AnySubnetOf(mem.node.Table.Origin(r.Peer)); !public || !slices.Contains(subnets, subnet) {
+			subnets = append(subnets, subnet)
+			keys = append(keys, r.Peer.Key)
+		}
+	}
+	return len(subnets)
+}
+
+// inPublicNetwork reports whether the node has met a peer at a public address, or most of its bootstrap addresses are public.
+// A few listed addresses that have never answered say nothing about where the network is.
+func (mem *Memory) inPublicNetwork() bool {
+	public := func(addr netip.AddrPort) bool { return session.ScopeOf(addr) == session.Public }
+	var listed []netip.AddrPort
+	for _, name := range mem.bootstrap {
+		listed = append(listed, name.Others...)
+	}
+	return mem.heads.Count(func(r *heads.Row) bool { return public(r.Peer.Addr) }) > 0 ||
+		slices.ContainsFunc(mem.others, func(known store.Peer) bool { return public(known.Addr) && !mem.isSelf(known) }) ||
+		quorum.OverHalf(local.Count(listed, public), len(listed))
+}
+
+// mostRemembered reports whether the rows are over half of the nodes that this one remembers. A reachable
+// node is among those that others remember, so it counts itself: any two such majorities then meet.
+func (mem *Memory) mostRemembered(has func(*heads.Row) bool) bool {
+	var peers []*peer.Peer
+	fromFile := !HasKey(mem.others[0]) // who is at those addresses may turn out after a row is made
+	for _, r := range mem.heads.Rows() {
+		if (r.Remembered || fromFile) && has(r) {
+			peers = append(peers, r.Peer)
+		}
+	}
+	self, all := mem.countsItself(), 0
+	answered := map[ident.Key]bool{} // a node that is at two addresses counts once
+	for _, known := range mem.others {
+		if mem.isSelf(known) {
+			self = true
+			continue
+		}
+		all++
+		if i := slices.IndexFunc(peers, func(p *peer.Peer) bool { return mem.isPeer(known, p) }); i >= 0 {
+			answered[peers[i].Key] = true
+		}
+	}
+	return quorum.OverHalf(len(answered)+local.One(self), all+local.One(self))
+}
+
+// AwaitsUnlocated reports whether a listed or remembered node has not answered, though the roll call may miss nobody:
+// its name does not resolve, or another node has its address now. It may yet be found, or call.
+func (mem *Memory) AwaitsUnlocated() bool {
+	unresolved := func(name BootstrapName) bool { return len(name.Own)+len(name.Others) == 0 }
+	unmet := func(known store.Peer) bool {
+		return HasKey(known) && mem.heads.Count(func(r *heads.Row) bool { return r.Peer.Key == known.Key }) == 0
+	}
+	return slices.ContainsFunc(mem.bootstrap, unresolved) || !mem.node.Table.BehindSentries() && slices.ContainsFunc(mem.others, unmet)
+}
+
+// Readiness is what this package needs of readiness.Tracker, which knows whether the node has caught up.
+type Readiness interface {
+	Starting() bool
+}
+
+// Upkeep is what this package needs of upkeep.Keeper, which prunes the store and writes its small state.
+type Upkeep interface {
+	Run()
+}

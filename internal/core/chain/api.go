@@ -92,7 +92,7 @@ func (c *Chain) Lost(producer ident.Key) *LostError { return c.keys.Lost(produce
 func (c *Chain) Limited() []Limited { return c.limiter.Limited() }
 
 // Ready reports whether the node has checked its heads with its peers and caught up.
-func (c *Chain) Ready() bool { return c.readiness.Ready() }
+func (c *Chain) Ready() bool { return c.node.Sync.Ready() }
 
 // Why returns why the node is not ready, or nothing.
 func (c *Chain) Why() Reason { return c.readiness.Why() }

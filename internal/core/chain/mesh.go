@@ -73,7 +73,7 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 // The next poll would come up to a tick later, and most likely go to the node's own side.
 func (c *Chain) met(p *peer.Peer) {
 	c.node.Trust.Met(p)
-	if !c.readiness.Starting() && c.heads.Count(func(r *heads.Row) bool { return !r.Chosen }) < local.Panel {
+	if !c.node.Sync.Starting() && c.heads.Count(func(r *heads.Row) bool { return !r.Chosen }) < local.Panel {
 		c.heads.Ask(p, false)
 	}
 }

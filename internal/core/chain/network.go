@@ -62,7 +62,7 @@ func (c *Chain) locateAtOpen() {
 func (c *Chain) locate(sum uint64, added []ident.Key) {
 	c.bases.NoteLists(sum)
 	unknown := func(key ident.Key) bool { return c.node.Store.Latest(key) == nil }
-	if (c.node.Store.Begun() || c.readiness.Located()) && slices.ContainsFunc(added, unknown) {
+	if (c.node.Store.Begun() || c.node.Sync.Located()) && slices.ContainsFunc(added, unknown) {
 		c.bases.LocateListed()
 	}
 }

@@ -45,9 +45,9 @@ func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
 	}
 	if part, told := quorum.Median(parts, respondents.Count); told {
 		unheard := tb.shortOfPanel((*Row).HasSay)
-		if through, held := tb.Median(l, respondents); held && (unheard <= 0 || tb.readiness.Starting()) {
+		if through, held := tb.Median(l, respondents); held && (unheard <= 0 || tb.node.Sync.Starting()) {
 			b.Most = store.Holding{Through: through, Part: part}
-		} else if tb.limiter.Refusing(l, limits.OverShare) && part >= tb.node.Store.Part(l.Key) && !tb.readiness.Starting() {
+		} else if tb.limiter.Refusing(l, limits.OverShare) && part >= tb.node.Store.Part(l.Key) && !tb.node.Sync.Starting() {
 			tb.PollMore(max(0, tb.shortOfPanel(func(r *Row) bool { return r.Chosen && r.State < Silent })), local.FreshFor)
 		}
 	}

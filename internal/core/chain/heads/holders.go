@@ -19,8 +19,8 @@ type Respondents struct {
 
 // KnowsHolders reports whether enough peers have answered for the claims to show who holds a block.
 func (tb *Table) KnowsHolders() bool {
-	if tb.readiness.Starting() {
-		return tb.readiness.Informed() || tb.node.Table.Joined() && tb.Count((*Row).Untried) == 0
+	if tb.node.Sync.Starting() {
+		return tb.node.Sync.Informed() || tb.node.Table.Joined() && tb.Count((*Row).Untried) == 0
 	}
 	return tb.Count((*Row).HasSay) >= min(local.Panel, len(tb.node.Contacts()))
 }
@@ -38,7 +38,7 @@ func (tb *Table) Respondents() Respondents {
 
 // Median returns the number through which most of the respondents hold a producer's blocks. It reports false if most have no claim.
 func (tb *Table) Median(l *logs.Log, respondents Respondents) (through uint64, ok bool) {
-	if !quorum.OverHalf(len(tb.Claims(l)), respondents.Count) || !tb.readiness.Informed() {
+	if !quorum.OverHalf(len(tb.Claims(l)), respondents.Count) || !tb.node.Sync.Informed() {
 		return 0, false
 	}
 	return quorum.Median(tb.claimedBy(l, respondents.Has, func(cl *Claim) uint64 { return cl.Through }), respondents.Count)
@@ -59,7 +59,7 @@ func (tb *Table) claimedBy(l *logs.Log, among func(*Row) bool, number func(*Clai
 func (tb *Table) HeldByMost(l *logs.Log) uint64 {
 	respondents := tb.Respondents()
 	through := func(cl *Claim) uint64 {
-		if tb.readiness.Starting() {
+		if tb.node.Sync.Starting() {
 			return cl.Through
 		}
 		return cl.Settled

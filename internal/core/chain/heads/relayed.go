@@ -109,7 +109,7 @@ func (tb *Table) serveWord(r trust.Request) {
 		tb.node.Env.Count("drop_digest_malformed")
 		return
 	}
-	reply := &wire.Heads{Nonce: m.Nonce, Ready: tb.readiness.Ready()}
+	reply := &wire.Heads{Nonce: m.Nonce, Ready: tb.node.Sync.Ready()}
 	tb.addHeads(reply, &m, new(wire.Own()), m.Nonce, trust.MaxPayload, func(*logs.Log) bool { return false })
 	r.Reply(wire.Marshal(reply))
 }

@@ -51,7 +51,7 @@ func (tb *Table) disputesUnlisted() bool {
 // reviewTrusted goes on with the questions to trusted nodes.
 func (tb *Table) reviewTrusted() {
 	tb.reviewRelayed()
-	if tb.readiness.Starting() {
+	if tb.node.Sync.Starting() {
 		return
 	}
 	if tb.disputesUnlisted() {
@@ -88,7 +88,7 @@ func (tb *Table) FollowTrusted() {
 	for _, l := range tb.claimed {
 		for _, cl := range tb.Claims(l) {
 			r := cl.Row
-			missed := tb.readiness.Starting() || l.LacksLongHeld(&cl.Head)
+			missed := tb.node.Sync.Starting() || l.LacksLongHeld(&cl.Head)
 			if missed && cl.Open && !cl.Expired() && r.State == Answered && r.Chosen && !r.Peer.Gone && tb.Trusted(r) {
 				tb.Ask(r.Peer, true)
 			}

@@ -163,14 +163,14 @@ func (ag *Agreement) Awaited() bool { return ag.waitingSince != env.Never }
 
 // holdsBlocks reports whether the trusted nodes may be about to seal any key. That begins with a start or a sleep, and not only at the next review.
 func (ag *Agreement) holdsBlocks() bool {
-	return len(ag.views) > 0 && (ag.slept() || ag.readiness.Starting() && (!ag.starting || ag.holding))
+	return len(ag.views) > 0 && (ag.slept() || ag.node.Sync.Starting() && (!ag.starting || ag.holding))
 }
 
 func (ag *Agreement) slept() bool { return ag.node.Env.LastSuspend().Number != ag.suspend }
 
 // Review asks the trusted nodes that are due, and counts their answers.
 func (ag *Agreement) Review() {
-	now, starting := ag.node.Now(), ag.readiness.Starting()
+	now, starting := ag.node.Now(), ag.node.Sync.Starting()
 	if starting && (!ag.starting || ag.slept()) && len(ag.views) > 0 {
 		ag.waitingSince, ag.patientFrom, ag.relisted = now, env.Never, false
 		ag.heardAt, ag.holding = env.Never, true
@@ -209,7 +209,7 @@ func (ag *Agreement) polls(v *view) bool {
 // reviewWait ends a start's wait once the rest can change nothing, or most have been silent for long.
 func (ag *Agreement) reviewWait() {
 	now, most := ag.node.Now(), ag.node.Trust.Majority()
-	if ag.readiness.Informed() {
+	if ag.node.Sync.Informed() {
 		ag.patientFrom = min(ag.patientFrom, now)
 	}
 	if ag.heardAt == env.Never && ag.heads.Count(func(r *heads.Row) bool { return r.Peer.Heard > ag.waitingSince }) > 0 {

@@ -49,7 +49,7 @@ func (gs *Gaps) searchedFor(from *peer.Peer, m *wire.List) bool {
 	for seq <= m.Spans[0].Last && len(gs.node.Store.Versions(l.Key, seq)) == 0 {
 		if !gs.node.Store.Leases.FetchedOnRequest(l.Key, seq) {
 			// The sentry catches up on this block by itself, if anybody has it. Of an unlisted key it only hears.
-			return !gs.readiness.Starting() && gs.heads.UnclaimedThrough(l) == l.Top && !gs.heads.Reported(l.Name)
+			return !gs.node.Sync.Starting() && gs.heads.UnclaimedThrough(l) == l.Top && !gs.heads.Reported(l.Name)
 		}
 		last, gone := gs.node.Store.Leases.Want(s.asker, l.Key, seq)
 		if !gone {
@@ -171,7 +171,7 @@ func (gs *Gaps) InterimAnswer(from *peer.Peer, m *wire.List) *wire.Headers {
 // askedContacts is for a key that a sentry has never listed, and so cannot fetch. It reports whether no contact has the blocks.
 func (gs *Gaps) askedContacts(from *peer.Peer, m *wire.List) bool {
 	s := gs.passedSearchOf(from, m)
-	return s != nil && gs.passOn(s, gs.node.ContactsAndKept()) && len(s.lacking) > 0 && !gs.readiness.Starting()
+	return s != nil && gs.passOn(s, gs.node.ContactsAndKept()) && len(s.lacking) > 0 && !gs.node.Sync.Starting()
 }
 
 // passOn asks those of some peers that have not said no. It reports whether none of them offers a block or is still waited for.

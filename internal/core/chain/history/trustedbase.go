@@ -42,8 +42,8 @@ func (bs *Bases) Vetoed(l *logs.Log) bool { return bs.origins.Of(l).search.vetoe
 
 // heardTrusted reports whether each trusted node has had its say on a producer's next block, or its time to.
 func (bs *Bases) heardTrusted(l *logs.Log) bool {
-	if bs.readiness.Starting() {
-		return bs.heads.AllAnswered(bs.node.DialedTrusted()) || bs.readiness.StartLongAnswered()
+	if bs.node.Sync.Starting() {
+		return bs.heads.AllAnswered(bs.node.DialedTrusted()) || bs.node.Sync.LongAnswered()
 	}
 	search := &bs.origins.Of(l).search
 	if bs.nextSigned(l) { // earlier answers may be from before the block

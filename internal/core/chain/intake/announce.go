@@ -143,7 +143,7 @@ func (ws *Wants) NoteHolder(p *peer.Peer, ref block.Ref, late bool) {
 		r.describes = ws.describe(r, headerGrace+p.SchedDelay())
 		ws.announcements.byRef[ref], ws.announcements.order = r, append(ws.announcements.order, r)
 	}
-	if r.heldUntil == 0 && ws.readiness.Starting() && ws.readiness.AwaitsRef(late && !ws.withholdsHeader(p)) {
+	if r.heldUntil == 0 && ws.node.Sync.Starting() && ws.node.Sync.AwaitsRef(late && !ws.withholdsHeader(p)) {
 		r.heldUntil = now + local.ServiceWindow
 	}
 	if len(r.announcers) < maxAnnouncers && !slices.Contains(r.announcers, p) {

@@ -93,7 +93,7 @@ func (sv *Saver) passed(wants []*Want) {
 			continue
 		}
 		sv.receipts.AnswerRequests(w.Log)
-		if latest := sv.node.Store.Latest(w.Log.Key); latest != nil && sv.readiness.Ready() {
+		if latest := sv.node.Store.Latest(w.Log.Key); latest != nil && sv.node.Sync.Ready() {
 			age, held := sv.node.Store.Age(latest, sv.node.Now())
 			urgent = urgent || held && age < local.LateAfter
 		}

@@ -13,7 +13,7 @@ import (
 func (ws *Wants) Screen(from *peer.Peer, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Shred:
-		if ws.readiness.Starting() && ws.byRef[m.Block] == nil {
+		if ws.node.Sync.Starting() && ws.byRef[m.Block] == nil {
 			ws.NoteHolder(from, m.Block, false) // its manifest may never come
 		}
 	case *wire.Manifest:
@@ -23,7 +23,7 @@ func (ws *Wants) Screen(from *peer.Peer, m wire.Message) bool {
 		}
 		return m.Proof == nil || ws.keys.ScreenHeader(from, &m.Proof.Header)
 	case *wire.Record:
-		if l := ws.logs.Of(m.Header.Producer); ws.readiness.Starting() && l != nil && m.Header.Seq > l.Top && !m.Bare {
+		if l := ws.logs.Of(m.Header.Producer); ws.node.Sync.Starting() && l != nil && m.Header.Seq > l.Top && !m.Bare {
 			ws.NoteHolder(from, m.Header.Ref(), true) // it may have the body too
 		}
 		return ws.keys.ScreenHeader(from, &m.Header)

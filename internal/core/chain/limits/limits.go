@@ -39,8 +39,6 @@ type Heads interface {
 
 // Readiness is what this package needs of readiness.Tracker, which knows whether the node has caught up.
 type Readiness interface {
-	Informed() bool
-	Starting() bool
 }
 
 // Upkeep is what this package needs of upkeep.Keeper, which prunes the store and writes its small state.

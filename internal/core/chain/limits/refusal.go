@@ -39,10 +39,10 @@ func (lm *Limiter) LimitOf(l *logs.Log) Limit {
 // node from being ready. On a disk that is nearly full every producer is over its share.
 func (lm *Limiter) Greedy(l *logs.Log) bool {
 	limit := lm.LimitOf(l)
-	if limit == OverRate && lm.readiness.Starting() && lm.inBacklog(l, l.Through+1) {
+	if limit == OverRate && lm.node.Sync.Starting() && lm.inBacklog(l, l.Through+1) {
 		return false // the limit does not keep that block out, so the start waits for it
 	}
-	if limit == OverShare && lm.readiness.Starting() && lm.node.Now() < lm.rests.Of(l).growsUntil {
+	if limit == OverShare && lm.node.Sync.Starting() && lm.node.Now() < lm.rests.Of(l).growsUntil {
 		return false // its blocks may yet turn out to fit
 	}
 	return !lm.node.Signs(l.Key) && (limit == OverRate || limit == OverShare && lm.usages.Of(l).roomy)

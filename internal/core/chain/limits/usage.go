@@ -121,7 +121,7 @@ func (lm *Limiter) inBacklog(l *logs.Log, seq uint64) bool {
 	use := lm.usages.Of(l)
 	now := lm.node.Now()
 	refusing := use.limit != "" && now-use.limitedAt < limitedFor && now-use.limitedSince > local.AnswerWait
-	if seq > use.backlog && lm.readiness.Informed() && (lm.readiness.Starting() || !refusing) {
+	if seq > use.backlog && lm.node.Sync.Informed() && (lm.node.Sync.Starting() || !refusing) {
 		use.backlog = max(use.backlog, lm.heads.HeldByMost(l))
 	}
 	return l.Through < seq && seq <= use.backlog

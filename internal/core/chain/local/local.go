@@ -2,7 +2,7 @@
 // and the times that several parts count on.
 //
 // Invariants:
-//   - Only package chain sets a Node's fields, and after Start only Network.
+//   - Only package chain sets a Node's fields, and after Start only Network. Sync is the exception.
 //   - What a peer makes the node send through Answer is paid from a budget, unless it is a private peer.
 package local
 
@@ -44,6 +44,7 @@ type Node struct {
 	PrivatePeers []ident.Key
 	// Started is when this run began.
 	Started env.Time
+	Sync    Sync
 
 	reviewer    *env.Timer
 	budgets     budgets
@@ -102,6 +103,7 @@ func (nd *Node) ListedKeys() (keys []ident.Key) {
 // Start begins the run. review is what ReviewWithin has called.
 func (nd *Node) Start(review func()) {
 	nd.ID, nd.Started, nd.awake = nd.Self.ID(), nd.Now(), nd.Now()
+	nd.Sync = Sync{env: nd.Env, phase: Ready} // while the store is read; the first start begins before any event
 	nd.reviewer = nd.Env.NewTimer(review)
 }
 

@@ -36,12 +36,12 @@ func (mem *Memory) hasMajority(has func(*heads.Row) bool) bool {
 
 // AwaitsJury reports whether a start is under way whose peers may yet turn out to be a minority.
 func (mem *Memory) AwaitsJury() bool {
-	return mem.readiness.Starting() && !mem.node.Table.BehindSentries() && !mem.hasMajority(func(r *heads.Row) bool { return r.Complete })
+	return mem.node.Sync.Starting() && !mem.node.Table.BehindSentries() && !mem.hasMajority(func(r *heads.Row) bool { return r.Complete })
 }
 
 // Juror reports whether a row is in the jury of a start.
 func (mem *Memory) Juror(r *heads.Row) bool {
-	return mem.readiness.Starting() && (mem.node.Table.BehindSentries() || slices.Contains(mem.jury, r))
+	return mem.node.Sync.Starting() && (mem.node.Table.BehindSentries() || slices.Contains(mem.jury, r))
 }
 
 // SureQuorum is Quorum for a node that must not take one side of a partition for the network. No outnumbered peer counts

@@ -112,7 +112,7 @@ func (mem *Memory) Full() bool { return len(mem.others)+local.One(mem.self) == m
 
 // PeersChanged says that a peer may have arrived, or have turned out to be reachable.
 func (mem *Memory) PeersChanged() {
-	if !mem.readiness.Starting() && mem.hasNewcomer() {
+	if !mem.node.Sync.Starting() && mem.hasNewcomer() {
 		mem.reviser.Within(local.ReviewSoon)
 	}
 }
@@ -128,7 +128,7 @@ func (mem *Memory) hasNewcomer() bool {
 
 // followPeers brings a running node's memory up to date, on disk too.
 func (mem *Memory) followPeers() {
-	if !mem.readiness.Starting() {
+	if !mem.node.Sync.Starting() {
 		mem.Remember()
 		mem.upkeep.Run()
 	}

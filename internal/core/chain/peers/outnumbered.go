@@ -51,7 +51,7 @@ func (mem *Memory) NoteSigner(p *peer.Peer) { mem.meet(p).visitor = false }
 // CountSilent notes which contacts have fallen silent, and which answer again. It runs each tick, and just before a start ends.
 func (mem *Memory) CountSilent() {
 	now := mem.node.Now()
-	mem.started = mem.started || !mem.readiness.Starting()
+	mem.started = mem.started || !mem.node.Sync.Starting()
 	for _, p := range mem.around() {
 		if !p.Suspect() && !slices.Contains(mem.node.PrivatePeers, p.Key) {
 			c := mem.meet(p)
@@ -82,7 +82,7 @@ func (mem *Memory) CountSilent() {
 	}
 	mem.waived = mem.waived && mem.outnumbered
 	mem.outnumbered = anyLeft && mem.outnumberedWithout(-env.Never)
-	if mem.readiness.Starting() || anyLeft && mem.missesAQuarter() {
+	if mem.node.Sync.Starting() || anyLeft && mem.missesAQuarter() {
 		mem.oneSided = now
 	}
 }

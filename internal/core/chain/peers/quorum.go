@@ -184,7 +184,6 @@ func (mem *Memory) AwaitsUnlocated() bool {
 
 // Readiness is what this package needs of readiness.Tracker, which knows whether the node has caught up.
 type Readiness interface {
-	Starting() bool
 }
 
 // Upkeep is what this package needs of upkeep.Keeper, which prunes the store and writes its small state.

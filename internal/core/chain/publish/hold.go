@@ -82,7 +82,7 @@ func (ks *Keys) Unconfirmed(respondents heads.Respondents) (keep []store.Positio
 		case len(p.pending) > 0 && !elsewhere:
 		case l == nil || !ks.node.Network.IsProducer(p.Key):
 			continue
-		case ks.readiness.Starting():
+		case ks.node.Sync.Starting():
 			// It has not asked for receipts yet, and may need the room to get that far.
 			if through, held := ks.heads.Median(l, respondents); held {
 				safe = max(safe, through)

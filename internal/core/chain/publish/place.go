@@ -97,7 +97,7 @@ func (ks *Keys) mayNumber(p *publisher) bool {
 
 // ReviewPlaces moves the questions about a running node's keys on, and reports whether any is open.
 func (ks *Keys) ReviewPlaces() (busy bool) {
-	if ks.readiness.Starting() {
+	if ks.node.Sync.Starting() {
 		return false
 	}
 	for _, p := range ks.keys {
@@ -176,11 +176,11 @@ func (ks *Keys) ErrandOf() *wire.Errand {
 	}
 	m := new(wire.Errand)
 	switch {
-	case ks.node.Table.BehindSentries() && ks.readiness.Starting():
-		m.Start = ks.readiness.StartID()
+	case ks.node.Table.BehindSentries() && ks.node.Sync.Starting():
+		m.Start = ks.node.Sync.StartID()
 	case ks.node.Table.BehindSentries() && (seeksBlock || unfollowed):
 		m.Start, m.Blocks = ks.question, !unfollowed
-	case !ks.readiness.Starting() && !seeksNumber:
+	case !ks.node.Sync.Starting() && !seeksNumber:
 		return nil
 	}
 	for _, p := range ks.keys {

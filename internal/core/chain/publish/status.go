@@ -54,7 +54,7 @@ func (ks *Keys) describeKey(p *publisher, s *Status) {
 			s.Uncorroborated = s.Uncorroborated || b.receipts.claimed() >= ks.node.Network.Confirmations
 		}
 	}
-	if ks.readiness.Starting() {
+	if ks.node.Sync.Starting() {
 		return
 	}
 	if lost := ks.lost(p, l); lost != nil {

@@ -60,7 +60,7 @@ func (ks *Keys) OverdueKeys() (names []wire.Producer) {
 
 // strandedBelow returns the number below which most peers keep none of a key's blocks, and too few to confirm one do.
 func (ks *Keys) strandedBelow(p *publisher) uint64 {
-	if !ks.readiness.Informed() {
+	if !ks.node.Sync.Informed() {
 		return 1
 	}
 	respondents := ks.heads.Respondents()

@@ -91,7 +91,7 @@ func (tr *Tracker) disabling(lags []heads.Lag) bool {
 // so it begins with a census, and twice as often. An unlucky sample would take the time that the census needs.
 func (tr *Tracker) Alarm() {
 	now := tr.node.Now()
-	urgent := tr.lapse == "" && tr.suspected != env.Never && now-tr.suspected < local.PollTime
+	urgent := !tr.lapsed() && tr.suspected != env.Never && now-tr.suspected < local.PollTime
 	pause := local.TickEvery
 	if urgent {
 		pause /= 2
@@ -115,7 +115,7 @@ func (tr *Tracker) Alarm() {
 // some peer has long held a block that it lacks, and a share are ahead of it. For an unlisted producer that share
 // is enough: the age of its block is unknown, and a sample may miss the first peers that have held it for long.
 func (tr *Tracker) likelyBehind(share quorum.Share) bool {
-	if tr.lapse != "" {
+	if tr.lapsed() {
 		return false
 	}
 	var likely []heads.Lag
@@ -171,39 +171,42 @@ func (tr *Tracker) reviewSuspicion(answered bool) bool {
 	return tr.suspected != env.Never
 }
 
+// lapsed reports whether a running node is unready.
+func (tr *Tracker) lapsed() bool { return tr.phase() > local.Ready }
+
 // reviewLapse makes a running node unready while it is behind or cannot save, and ready again afterwards.
 func (tr *Tracker) reviewLapse() {
 	now := tr.node.Now()
 	answered := tr.heads.Count(func(r *heads.Row) bool { return r.Answers(now) }) > 0
 	suspected := tr.reviewSuspicion(answered)
 	tr.trails = suspected && tr.disabling(tr.heads.OwnLags())
-	if suspected || tr.lapse != "" || tr.lacksOldBlock() {
+	if suspected || tr.lapsed() || tr.lacksOldBlock() {
 		tr.Alarm()
 	}
 	// With no current answer nothing shows as lagging, so silence ends a lapse only if the peers may be down and nothing is amiss.
 	current := answered || !tr.hasSeveralPeers() && tr.wants.Len() == 0 && !suspected
 	current = current && !tr.listsUnanswered()
-	var lapse Reason
+	event := local.KeptUp
 	switch {
-	case tr.saver.Backlogged() && tr.lapse != "", tr.saver.CannotSave():
-		lapse = CannotSave
-	case tr.lapse != "" && (!current || !tr.keepsUp()):
-		lapse, tr.trailed = Behind, now
-	case tr.lapse != "" && tr.narrowlyClear(), tr.starves():
-		lapse = Behind
+	case tr.saver.Backlogged() && tr.lapsed(), tr.saver.CannotSave():
+		event = local.DiskFailed
+	case tr.lapsed() && (!current || !tr.keepsUp()):
+		event, tr.trailed = local.FellBehind, now
+	case tr.lapsed() && tr.narrowlyClear(), tr.starves():
+		event = local.FellBehind
 	case suspected && now-tr.suspected >= local.PollTime && tr.provenBehind():
-		lapse = Behind
+		event = local.FellBehind
 	case !answered && tr.disabling(tr.lagsByAge(local.SettleTime+local.PollTime)): // no poll has ended in time, so the age decides
-		lapse = Behind
+		event = local.FellBehind
 	case !answered && suspected && now-tr.suspected >= local.PollTime && tr.disabling(tr.heads.UnlistedLags()): // those have no age
-		lapse = Behind
+		event = local.FellBehind
 	}
-	if lapse != "" {
-		tr.noteUnready(lapse)
-	} else if tr.lapse != "" {
+	if next, _ := tr.phase().Next(event); next != local.Ready {
+		tr.noteUnready(reasonFor(next))
+	} else if tr.lapsed() {
 		tr.node.Env.Log.Info("the node is ready again")
 	}
-	tr.lapse = lapse
+	tr.sync.Advance(event)
 }
 
 // listsUnanswered reports whether the lists have just changed, and no peer has answered since. Earlier answers show no lag on a key that came or went.

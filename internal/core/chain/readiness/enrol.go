@@ -8,7 +8,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/env"
 )
 
 // NoteFirstAnswer has a start wait for what a peer names. What it said in an earlier session no longer stands.
@@ -18,7 +17,7 @@ func (tr *Tracker) NoteFirstAnswer(first *heads.Row) {
 		return
 	}
 	enrolledLate := s.latecomers[first] != 0
-	s.expectNamed(first, tr.node.Now())
+	tr.expectNamed(first, tr.node.Now())
 	if enrolledLate {
 		return
 	}
@@ -62,12 +61,11 @@ func (tr *Tracker) pollAgain() {
 
 // enrol gives a row to every peer that the node has a session with. It reports whether no more are to come.
 func (tr *Tracker) enrol() (allKnown bool) {
-	s := tr.start
 	chosen := slices.Concat(tr.node.Contacts(), tr.node.Table.Private(), tr.node.CallTrusted())
 	if tr.node.Table.BehindSentries() && len(tr.node.Contacts()) > 0 {
 		tr.heads.AskThroughSentries()
 	}
-	if s.waitOver(tr.node.Now()) {
+	if tr.sync.WaitOver(tr.node.Now()) {
 		tr.enrolLatecomers(chosen)
 		return false
 	}
@@ -77,10 +75,10 @@ func (tr *Tracker) enrol() (allKnown bool) {
 		}
 	})
 	// Before a quorum has answered, a lookup would find only the few that are up.
-	allKnown = s.answeredAt != env.Never
+	allKnown = tr.phase() >= local.Sampling
 	for _, key := range tr.node.ListedKeys() {
-		if s.answeredAt != env.Never {
-			allKnown = tr.records.FindRecorders(key, s.answeredAt) && allKnown
+		if tr.phase() >= local.Sampling {
+			allKnown = tr.records.FindRecorders(key, tr.sync.Reached(local.Sampling)) && allKnown
 			chosen = append(chosen, tr.records.RecordersOf(key)...)
 		}
 	}
@@ -99,7 +97,7 @@ func (tr *Tracker) enrol() (allKnown bool) {
 // and the node must still know at the end whether it is behind. Once it has caught up, each new row could prolong
 // the start, so it makes one only if no peer has a say.
 func (tr *Tracker) enrolLatecomers(peers []*peer.Peer) {
-	catchingUp := tr.start.caughtUp == env.Never
+	catchingUp := tr.phase() < local.Finishing
 	if !catchingUp && tr.heads.Count((*heads.Row).HasSay) > 0 {
 		return
 	}
@@ -130,7 +128,7 @@ func (tr *Tracker) admitLatecomers() {
 
 // NoteCaller enrols a peer with its first message, since its session may end before the next review.
 func (tr *Tracker) NoteCaller(p *peer.Peer) {
-	if s := tr.start; s != nil && !s.waitOver(tr.node.Now()) && !tr.node.Table.BehindSentries() {
+	if s := tr.start; s != nil && !tr.sync.WaitOver(tr.node.Now()) && !tr.node.Table.BehindSentries() {
 		tr.heads.Enter(p)
 	}
 }
@@ -139,7 +137,7 @@ func (tr *Tracker) NoteCaller(p *peer.Peer) {
 // During the wait after the quorum it asks the silent ones again too.
 func (tr *Tracker) askEnrolled() {
 	s := tr.start
-	insist := (s.quorumAt != env.Never || s.early.quorum != nil && tr.saver.Withholds()) && !s.waitOver(tr.node.Now())
+	insist := (tr.phase() >= local.Waiting || s.early.quorum != nil && tr.saver.Withholds()) && !tr.sync.WaitOver(tr.node.Now())
 	var due []*heads.Row
 	for _, r := range tr.heads.Rows() {
 		again := insist && r.State == heads.Silent && !r.Complete
@@ -170,7 +168,7 @@ func (tr *Tracker) roomToAsk() int {
 		return local.Panel - tr.heads.Count(func(r *heads.Row) bool { return r.State == heads.Asking && !r.Complete && r.Chosen })
 	case tr.heads.Crowded():
 		return 0
-	case s.quorumAt != env.Never || s.watchdog.Stalled(tr.node.Now()):
+	case tr.phase() >= local.Waiting || s.watchdog.Stalled(tr.node.Now()):
 		return len(tr.heads.Rows())
 	case s.open > manyClaims || anyHeard && !anyComplete:
 		return local.Panel - tr.heads.Count(func(r *heads.Row) bool { return r.State == heads.Asking || r.State == heads.Answered })
@@ -178,11 +176,6 @@ func (tr *Tracker) roomToAsk() int {
 		return local.Panel
 	}
 	return len(tr.heads.Rows())
-}
-
-// AwaitsAnswers reports whether the node is starting, and at some time still waited for peers to answer.
-func (tr *Tracker) AwaitsAnswers(at env.Time) bool {
-	return tr.Starting() && !tr.start.waitOver(at)
 }
 
 // counts reports whether a row counts towards the quorum of the start.

@@ -21,6 +21,7 @@ import (
 // Tracker says whether the node is ready, and if not, why.
 type Tracker struct {
 	node    *local.Node
+	sync    *local.Sync // the node's
 	limiter *limits.Limiter
 	wants   *intake.Wants
 	saver   *intake.Saver
@@ -33,14 +34,10 @@ type Tracker struct {
 	upkeep  Upkeep
 
 	start *start // nil while the node is running
-	lapse Reason // Behind or CannotSave, or empty; always empty during a start
 	// trails is what Trails reports, as of the last review.
 	trails bool
-	// located says that peers have told where each producer's history begins.
-	located bool
-	spared  sparing // by the last start
+	spared sparing // by the last start
 
-	suspend   int      // the number of the last that was seen
 	inTouch   env.Time // when a peer was last heard, or Never if none has been since a start began or was forced
 	suspected env.Time // when a peer was found to hold an overdue block; Never once answers have cleared that
 	listed    env.Time // when the lists last changed, or zero
@@ -50,7 +47,9 @@ type Tracker struct {
 }
 
 // New returns a Tracker. Call BeginStart before any event.
-func New(node *local.Node) *Tracker { return &Tracker{node: node} }
+func New(node *local.Node) *Tracker { return &Tracker{node: node, sync: &node.Sync} }
+
+func (tr *Tracker) phase() local.Phase { return tr.sync.Phase() }
 
 // Connect names the other parts. Call it once, before anything else.
 func (tr *Tracker) Connect(

@@ -26,44 +26,40 @@ const (
 	CannotRead Reason = "it cannot read a part of its store"
 )
 
+// reasonFor returns why a running node is not ready in a phase.
+func reasonFor(lapse local.Phase) Reason {
+	if lapse == local.Unsaving {
+		return CannotSave
+	}
+	return Behind
+}
+
 // cutOffAfter without an answer from any peer counts as a sleep too.
 const cutOffAfter = 10 * time.Second
-
-// Ready reports whether the node has checked its heads with its peers and caught up.
-func (tr *Tracker) Ready() bool { return !tr.Starting() && tr.lapse == "" && !tr.asleep() }
-
-// Starting reports whether a start is under way.
-func (tr *Tracker) Starting() bool { return tr.start != nil }
-
-// Informed reports whether the table can stand for the network.
-func (tr *Tracker) Informed() bool { return !tr.Starting() || tr.start.informed }
-
-// asleep reports whether the node has stood still, and has not begun a start for that yet.
-func (tr *Tracker) asleep() bool { return tr.node.Env.LastSuspend().Number != tr.suspend }
 
 // Why returns why the node is not ready, or nothing.
 func (tr *Tracker) Why() Reason {
 	s := tr.start
 	switch {
-	case tr.asleep():
+	case tr.sync.Asleep():
 		return Paused
-	case tr.Ready():
+	case tr.sync.Ready():
 		return ""
 	case tr.saver.Failing() || tr.node.DiskHangs() || s != nil && tr.upkeep.Failing() && !tr.memory.MemorySaved():
 		return CannotSave
 	case tr.unreadHoldsStart():
 		return CannotRead
 	case s == nil:
-		return tr.lapse
-	case len(tr.node.Contacts()) == 0 && s.quorumAt == env.Never:
+		return reasonFor(tr.phase())
+	case len(tr.node.Contacts()) == 0 && tr.phase() < local.Waiting:
 		return NoPeers
-	case (s.answeredAt == env.Never || tr.amongOutnumbered()) && tr.startCause() != CutOff && tr.node.Now()-s.since > local.FreshFor:
+	case (tr.phase() == local.Polling || tr.amongOutnumbered()) && tr.startCause() != CutOff && tr.node.Now()-s.since > local.FreshFor:
 		return NoQuorum
 	case slices.ContainsFunc(tr.heads.Claimed(), func(l *logs.Log) bool { return tr.wants.Owes(l, 0, logs.MaxSeq) }) && !s.watchdog.Stalled(tr.node.Now()):
 		return Behind
 	case tr.wants.DefersOwed():
 		return Behind
-	case s.quorumAt == env.Never && tr.startCause() != CutOff && s.watchdog.Stalled(tr.node.Now()):
+	case tr.phase() < local.Waiting && tr.startCause() != CutOff && s.watchdog.Stalled(tr.node.Now()):
 		return NoQuorum // those that have answered do not serve what they name
 	default:
 		return tr.startCause()
@@ -84,7 +80,7 @@ func (tr *Tracker) startCause() Reason {
 
 // noteUnready logs that a node which was ready has a cause not to be.
 func (tr *Tracker) noteUnready(why Reason) {
-	if !tr.Starting() && tr.lapse == "" && why != Starting {
+	if tr.phase() == local.Ready && why != Starting {
 		tr.node.Env.Count("became_unready")
 		tr.node.Env.Log.Warn("the node is not ready", "why", string(why))
 	}
@@ -92,18 +88,18 @@ func (tr *Tracker) noteUnready(why Reason) {
 
 // NoticeSleep begins a start at once if the node has slept, so that it misses nothing that arrives before the next tick.
 func (tr *Tracker) NoticeSleep() {
-	if tr.asleep() {
+	if tr.sync.Asleep() {
 		tr.WatchReadiness()
 	}
 }
 
 // WatchReadiness looks, each tick, for signs that the node has been out of touch.
 func (tr *Tracker) WatchReadiness() {
-	asleep := tr.asleep()
+	asleep := tr.sync.Asleep()
 	if asleep {
 		still := tr.node.Env.LastSuspend()
 		tr.node.Woke(min(still.Unclocked, tr.node.Network.LongestHistory()))
-		tr.suspend = still.Number
+		tr.sync.NoteAwake()
 		for i := range tr.active {
 			tr.active[i].published -= still.Unclocked
 		}
@@ -113,7 +109,7 @@ func (tr *Tracker) WatchReadiness() {
 	switch {
 	case asleep:
 		tr.BeginStart(Paused)
-	case tr.Starting():
+	case tr.sync.Starting():
 		tr.logStart()
 	case tr.cutOff():
 		tr.BeginStart(CutOff)
@@ -134,7 +130,7 @@ func (tr *Tracker) noteTouch() {
 		tr.inTouch = contacts[i].Heard
 		return
 	}
-	if i := slices.IndexFunc(tr.heads.Rows(), func(r *heads.Row) bool { return lately(r.Peer) }); i >= 0 && tr.Starting() {
+	if i := slices.IndexFunc(tr.heads.Rows(), func(r *heads.Row) bool { return lately(r.Peer) }); i >= 0 && tr.sync.Starting() {
 		tr.inTouch = tr.heads.Rows()[i].Peer.Heard
 	}
 }
@@ -152,7 +148,7 @@ func (tr *Tracker) hasSeveralPeers() bool {
 
 // Review ends the start if it can, or else looks for a lapse.
 func (tr *Tracker) Review() {
-	if tr.Starting() {
+	if tr.sync.Starting() {
 		tr.reviewStart()
 	} else {
 		tr.reviewLapse()
@@ -168,8 +164,9 @@ func (tr *Tracker) ForceReady() {
 	if tr.start != nil {
 		tr.start.forced = true
 		tr.reviewStart()
-	} else if tr.lapse == Behind && !tr.provenBehind() {
-		tr.lapse, tr.suspected = "", env.Never
+	} else if tr.phase() == local.Behind && !tr.provenBehind() {
+		tr.sync.Advance(local.KeptUp)
+		tr.suspected = env.Never
 	}
 }
 
@@ -181,9 +178,6 @@ func (tr *Tracker) WithdrawForce() {
 	}
 }
 
-// Located reports whether peers have told where each producer's history begins.
-func (tr *Tracker) Located() bool { return tr.located }
-
 // StartAgain has a start forget what peers have said, and ask them all again.
 func (tr *Tracker) StartAgain() { tr.BeginStart(tr.start.cause) }
 
@@ -193,7 +187,7 @@ func (tr *Tracker) ListsChanged() { tr.listed = tr.node.Now() }
 // Poll keeps the table of heads current. It runs each tick.
 func (tr *Tracker) Poll() {
 	tr.heads.FollowTrusted()
-	if tr.Starting() {
+	if tr.sync.Starting() {
 		tr.pollAgain()
 	} else {
 		tr.heads.Poll()

@@ -44,8 +44,7 @@ const (
 type start struct {
 	cause  Reason
 	since  env.Time
-	id     uint32 // never zero; by it a sentry tells one start from the next
-	forced bool   // the operator has said not to wait
+	forced bool // the operator has said not to wait
 	// interrupted says that it follows one that had not ended, which may have known of more peers.
 	interrupted bool
 	// resumes says that the node was running until a moment before, so that outnumbered peers can tell it no less than it knew.
@@ -55,16 +54,11 @@ type start struct {
 	// keptStore says that the store is from an earlier start, so the disk was not lost.
 	keptStore bool
 
-	reviewed   env.Time
-	answeredAt env.Time // when the answers first made a quorum, whether or not they count; or Never
-	informed   bool     // enough of them are in to say where histories begin
-	quorumAt   env.Time // when those that count first did, or Never
-	early      earlyWait
-	watchdog   Watchdog // of the blocks that first answers have named
+	reviewed env.Time
+	early    earlyWait
+	watchdog Watchdog // of the blocks that first answers have named
 	// lateWatchdog is that of the blocks that latecomers have named. It runs from their answers, and counts once they are admitted.
 	lateWatchdog Watchdog
-	// caughtUp is when the node first had all that it waited for, its own store included, or Never. It then waits for what it has learnt of meanwhile.
-	caughtUp env.Time
 	// named is the highest number of each producer that any answer has named before the wait was over.
 	named map[*logs.Log]uint64
 	// proven is as much of that as a signed header or most peers bore out shortly after the wait. It is nil until then.
@@ -81,7 +75,7 @@ type start struct {
 	latecomers map[*heads.Row]lateness
 	expected   map[ident.Key]bool // the trusted nodes whose relayed answers have had their wait for service
 	// settled is the rows that have counted since the wait for answers ended. What they name later holds the start only until
-	// its headers show its age, and after caughtUp not at all. Nodes that start together would else chase each other's heads for as long as blocks overlap.
+	// its headers show its age, and in the phase Finishing not at all. Nodes that start together would else chase each other's heads for as long as blocks overlap.
 	settled map[*heads.Row]bool
 }
 
@@ -112,13 +106,14 @@ func (s *start) forgetDropped() {
 func (tr *Tracker) BeginStart(cause Reason) {
 	now := tr.node.Now()
 	tr.noteUnready(cause)
-	tr.lapse, tr.trails = "", false
+	tr.sync.Advance(local.Restarted)
+	tr.trails = false
 	tr.inTouch = env.Never
 	brief := cause == Paused && tr.node.Env.LastSuspend().Length < briefPause
 	tr.start = &start{
 		resumes: brief && (tr.start == nil || tr.start.resumes),
-		cause:   cause, since: now, advanced: now, id: tr.node.Env.Rand.Uint32() | 1, interrupted: tr.start != nil, keptStore: tr.node.Store.Begun(),
-		answeredAt: env.Never, quorumAt: env.Never, caughtUp: env.Never, named: map[*logs.Log]uint64{}, fetched: map[*logs.Log]int64{},
+		cause:   cause, since: now, advanced: now, interrupted: tr.start != nil, keptStore: tr.node.Store.Begun(),
+		named: map[*logs.Log]uint64{}, fetched: map[*logs.Log]int64{},
 		unmet: map[*heads.Row]bool{}, recalled: map[*heads.Row]bool{}, latecomers: map[*heads.Row]lateness{},
 		settled: map[*heads.Row]bool{}, expected: map[ident.Key]bool{},
 	}
@@ -133,39 +128,28 @@ func (tr *Tracker) BeginStart(cause Reason) {
 	tr.node.ReviewWithin(0)
 }
 
-// waitOver reports whether peers that have not answered are waited for no longer.
-func (s *start) waitOver(now env.Time) bool {
-	return s.quorumAt != env.Never && now-s.quorumAt >= local.AnswerWait
-}
-
 // givesUpOn reports whether a peer has been called in vain for ServiceWindow: since its session ended, or since the quorum
 // formed. What it has named cannot come from it, however long other blocks keep coming. It is waited for again if it returns.
-func (s *start) givesUpOn(r *heads.Row, now env.Time) bool {
-	recalledInVain := s.recalled[r] && now-r.GaveUp >= local.ServiceWindow
-	unheardSince := max(r.Began, r.Peer.Heard, s.quorumAt)
+func (tr *Tracker) givesUpOn(r *heads.Row, now env.Time) bool {
+	recalledInVain := tr.start.recalled[r] && now-r.GaveUp >= local.ServiceWindow
+	unheardSince := max(r.Began, r.Peer.Heard, tr.sync.Reached(local.Waiting))
 	return recalledInVain || r.FoundSilent() && now-unheardSince >= local.ServiceWindow
 }
 
 // awaits reports whether a block may have been published before the start. Peers' ages can be too low, and a
 // producer that lost its disk may push an old block again. So that is any that was named until shortly after the wait,
 // or while the node caught up with those.
-func (s *start) awaits(w *intake.Want) bool {
-	heardEarly := !s.waitOver(w.Noted-lateHeaders) || s.cameWhileCatchingUp(w)
+func (tr *Tracker) awaits(w *intake.Want) bool {
+	s := tr.start
+	heardEarly := !tr.sync.WaitOver(w.Noted-lateHeaders) || tr.cameWhileCatchingUp(w)
 	named := !w.Pushed && w.Header.Seq <= s.named[w.Log] && (s.proven == nil || w.Header.Seq <= s.proven[w.Log])
 	return w.Published() < s.since || heardEarly || named
 }
 
 // cameWhileCatchingUp reports whether any message had named a block when the node caught up. A ref does, though the header
 // may then wait behind the shreds of the blocks before it.
-func (s *start) cameWhileCatchingUp(w *intake.Want) bool {
-	return s.caughtUp != env.Never && w.Trace.Heard <= s.caughtUp
-}
-
-// AwaitsRef reports whether a block that is announced now may have been published before the start. Refs can
-// prolong a start by one ServiceWindow after the wait. One that comes in that time counts if it is marked late.
-func (tr *Tracker) AwaitsRef(late bool) bool {
-	s, now := tr.start, tr.node.Now()
-	return !s.waitOver(now) || late && !s.waitOver(now-local.ServiceWindow)
+func (tr *Tracker) cameWhileCatchingUp(w *intake.Want) bool {
+	return tr.phase() == local.Finishing && w.Trace.Heard <= tr.sync.Reached(local.Finishing)
 }
 
 func (tr *Tracker) reviewStart() {
@@ -179,18 +163,18 @@ func (tr *Tracker) reviewStart() {
 	allKnown := tr.enrol()
 	tr.noteTouch()
 	tr.askEnrolled()
-	if !s.resumes && !tr.heads.MostListed(complete) && (s.doubts || s.answeredAt <= now-local.TickEvery) { // most starts have a majority by then
+	if !s.resumes && !tr.heads.MostListed(complete) && (s.doubts || tr.sync.Reached(local.Sampling) <= now-local.TickEvery) { // most starts have a majority by then
 		tr.memory.SeatJury(complete)
 	}
 	tr.reviewInformed()
 	waitsForPeers, waitsForRoom := tr.reviewNamed()
-	if s.quorumAt == env.Never && s.informed && tr.quorum(tr.counts) {
+	if tr.phase() == local.Fetching && tr.quorum(tr.counts) {
 		tr.formQuorum()
 		return
 	}
 	tr.reviewEarlyWait()
-	if s.quorumAt != env.Never && !s.waitOver(now) && tr.node.Table.RollHeldBack() {
-		s.quorumAt = now // the wait begins once all have been called
+	if tr.phase() >= local.Waiting && !tr.sync.WaitOver(now) && tr.node.Table.RollHeldBack() {
+		tr.sync.WaitFrom(now) // the wait begins once all have been called
 	}
 	if waitsForRoom || !waitsForPeers {
 		s.watchdog.Reset(now)
@@ -201,7 +185,7 @@ func (tr *Tracker) reviewStart() {
 	nobodyMissing := allKnown && !s.interrupted && !tr.awaitsCallers() && !tr.memory.AwaitsUnlocated() && tr.trustedHaveAnswered()
 	allAnswered := nobodyMissing && tr.heads.Count(func(r *heads.Row) bool { return !r.Complete }) == 0
 	// A node that is behind may be ready a moment later, so it goes on asking newcomers.
-	heardEnough := s.quorumAt != env.Never && allAnswered && tr.keepsUp() || s.waitOver(now)
+	heardEnough := tr.phase() >= local.Waiting && allAnswered && tr.keepsUp() || tr.sync.WaitOver(now)
 	if !heardEnough || tr.wants.AwaitsHeaders() || tr.endings.AwaitsEnds() {
 		return
 	}
@@ -221,8 +205,8 @@ func (tr *Tracker) reviewStart() {
 	if tr.restsOnOthers() && tr.memory.AwaitsLastCall() || tr.deserted() || !tr.storeAllowsEnd() {
 		return
 	}
-	if s.caughtUp == env.Never && s.waitOver(now) {
-		s.caughtUp = now
+	if tr.phase() == local.Waiting && tr.sync.WaitOver(now) {
+		tr.sync.Advance(local.CaughtUp)
 		tr.admitLatecomers()
 		tr.reviewStart()
 		return
@@ -276,12 +260,12 @@ func (tr *Tracker) awaitsCallers() bool {
 
 // expectNamed has a start wait for what a peer's first answer names. Those that come after the wait for answers share
 // one further wait, and after that only a chosen peer gets its own. Strangers could otherwise take turns without end.
-func (s *start) expectNamed(first *heads.Row, now env.Time) {
-	switch {
+func (tr *Tracker) expectNamed(first *heads.Row, now env.Time) {
+	switch s := tr.start; {
 	case first.ClaimCount == 0:
-	case s.latecomers[first] == 0 && (!s.waitOver(now) || first.Chosen):
+	case s.latecomers[first] == 0 && (!tr.sync.WaitOver(now) || first.Chosen):
 		s.watchdog.Expect(now)
-	case s.caughtUp == env.Never:
+	case tr.phase() < local.Finishing:
 		s.latecomers[first] = namedAtFirst
 		s.lateWatchdog.Expect(now)
 	}
@@ -291,7 +275,9 @@ func (s *start) expectNamed(first *heads.Row, now env.Time) {
 // so they are all called afresh, and so are holders that had stopped serving.
 func (tr *Tracker) formQuorum() {
 	s, now := tr.start, tr.node.Now()
-	s.quorumAt = now - tr.waitedEarly()
+	waited := tr.waitedEarly()
+	tr.sync.Advance(local.QuorumSaved)
+	tr.sync.WaitFrom(now - waited)
 	s.watchdog.Reset(now)
 	tr.callOthers(tr.counts)
 	tr.node.ReviewWithin(0)
@@ -317,20 +303,19 @@ func (tr *Tracker) callOthers(inQuorum func(*heads.Row) bool) {
 // reviewInformed notes when the answers stand for the network. That comes before any of them counts,
 // since a new store must learn where the histories begin in order to save them.
 func (tr *Tracker) reviewInformed() {
-	s, now := tr.start, tr.node.Now()
-	if s.answeredAt == env.Never && tr.quorum(complete) {
-		s.answeredAt = now
+	if tr.phase() == local.Polling && tr.quorum(complete) {
+		tr.sync.Advance(local.QuorumAnswered)
 	}
-	if !s.informed && s.answeredAt != env.Never {
+	if tr.phase() == local.Sampling {
 		allTried := tr.node.Table.Joined() && tr.heads.Count((*heads.Row).Untried) == 0
-		s.informed = allTried || tr.heads.Count((*heads.Row).Vouches) >= local.Panel || now-s.answeredAt >= local.AnswerWait
-		if s.informed {
+		if allTried || tr.heads.Count((*heads.Row).Vouches) >= local.Panel || tr.sync.LongAnswered() {
+			tr.sync.Advance(local.EnoughHeard)
 			tr.heads.ReviewClaims() // some questions have waited for this
 		}
 	}
-	trustedHeard := tr.heads.AllAnswered(tr.node.DialedTrusted()) || tr.StartLongAnswered()
-	if s.informed && trustedHeard && !tr.located && !tr.bases.Locating() && !tr.endings.AwaitsEnds() {
-		tr.located = true
+	trustedHeard := tr.heads.AllAnswered(tr.node.DialedTrusted()) || tr.sync.LongAnswered()
+	if tr.sync.Informed() && trustedHeard && !tr.sync.Located() && !tr.bases.Locating() && !tr.endings.AwaitsEnds() {
+		tr.sync.NoteLocated()
 		tr.upkeep.Run()
 	}
 }
@@ -349,32 +334,32 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 		own := tr.node.Signs(l.Key)
 		greedy := tr.limiter.Greedy(l)
 		for _, cl := range tr.heads.Claims(l) {
-			if !s.waitOver(tr.node.Now()) {
+			if !tr.sync.WaitOver(tr.node.Now()) {
 				s.named[l] = max(s.named[l], cl.Top)
 			}
 			switch {
 			case cl.Row.State == heads.Dropped || s.latecomers[cl.Row] != 0 || tr.overLimit(l, cl):
-			case s.settled[cl.Row] && s.caughtUp != env.Never:
+			case s.settled[cl.Row] && tr.phase() == local.Finishing:
 			case l == s.spared.log && (!s.spared.deferred || tr.onlyDeferred(l, cl)):
 			case cl.Open && !s.settled[cl.Row]:
 				s.unmet[cl.Row] = true
-				s.open += local.One(!s.givesUpOn(cl.Row, tr.node.Now()))
+				s.open += local.One(!tr.givesUpOn(cl.Row, tr.node.Now()))
 				limited := tr.limiter.Refusing(l, limits.OverShare) || own && tr.limiter.Refusing(l, limits.OverRate)
 				waitsForRoom = waitsForRoom || limited || cl.Judging || tr.bases.Withholds(l, cl) || tr.bases.Vetoed(l)
 			default:
-				waits = waits || !greedy && !s.givesUpOn(cl.Row, tr.node.Now()) && tr.heads.UnlistedNews(l, cl)
+				waits = waits || !greedy && !tr.givesUpOn(cl.Row, tr.node.Now()) && tr.heads.UnlistedNews(l, cl)
 			}
 		}
 	}
 	for _, r := range tr.heads.Rows() {
-		if s.waitOver(tr.node.Now()) && tr.counts(r) && s.latecomers[r] == 0 {
+		if tr.sync.WaitOver(tr.node.Now()) && tr.counts(r) && s.latecomers[r] == 0 {
 			s.settled[r] = true
 		}
 	}
 	// Later answers and announcements can name such blocks too.
 	for w := range tr.wants.All() {
 		if !tr.spares(w) {
-			if w.Awaited() && s.awaits(w) {
+			if w.Awaited() && tr.awaits(w) {
 				waits = true
 				if tr.getsOwnTime(w) {
 					s.watchdog.allow(w.Ref, w.Noted)
@@ -392,7 +377,7 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 // up to a false head, and the chain's own progress would serve that claim.
 func (tr *Tracker) proveNamed() {
 	s := tr.start
-	if s.proven != nil || !s.waitOver(tr.node.Now()-lateHeaders) {
+	if s.proven != nil || !tr.sync.WaitOver(tr.node.Now()-lateHeaders) {
 		return
 	}
 	s.proven = map[*logs.Log]uint64{}
@@ -423,7 +408,7 @@ func (tr *Tracker) toSpare() (spared sparing) {
 // tells a hostile key's backlog from an honest one's, so that counts only against blocks that nobody was promised.
 func (tr *Tracker) longBacklog(l *logs.Log) bool {
 	s := tr.start
-	slow := s.quorumAt <= tr.node.Now()-spareAfter && tr.wants.Owes(l, 0, s.named[l])
+	slow := tr.sync.Reached(local.Waiting) <= tr.node.Now()-spareAfter && tr.wants.Owes(l, 0, s.named[l])
 	return (slow || tr.missedBytes(l) > spareBacklog) && !tr.mayBeConfirmed(l)
 }
 
@@ -473,7 +458,7 @@ func (tr *Tracker) spares(w *intake.Want) bool {
 // A pushed block gets it only once it is overdue, or the chain's own progress would keep a false claim alive.
 func (tr *Tracker) getsOwnTime(w *intake.Want) bool {
 	s, now := tr.start, tr.node.Now()
-	if w.Pushed && now-w.Noted <= longArrival || w.Noted <= s.watchdog.since || s.waitOver(w.Noted-2*local.ServiceWindow) {
+	if w.Pushed && now-w.Noted <= longArrival || w.Noted <= s.watchdog.since || tr.sync.WaitOver(w.Noted-2*local.ServiceWindow) {
 		return false
 	}
 	return tr.mayBeServed(w, w.Noted)
@@ -487,9 +472,9 @@ func (tr *Tracker) mayBeServed(w *intake.Want, at env.Time) bool {
 // awaitsPushes reports whether a block that was being pushed when the node caught up has not had ServiceWindow to come.
 // A push that brings nothing in longArrival has failed, and its block can come only from a holder that serves.
 func (tr *Tracker) awaitsPushes() bool {
-	s, now := tr.start, tr.node.Now()
+	now := tr.node.Now()
 	for w := range tr.wants.All() {
-		if !w.Pushed || !w.Awaited() || tr.spares(w) || !s.cameWhileCatchingUp(w) || now-w.Noted >= local.ServiceWindow {
+		if !w.Pushed || !w.Awaited() || tr.spares(w) || !tr.cameWhileCatchingUp(w) || now-w.Noted >= local.ServiceWindow {
 			continue
 		}
 		if now-w.Noted <= longArrival || w.Arrived() > 0 || tr.mayBeServed(w, now) {
@@ -539,7 +524,7 @@ func (tr *Tracker) NoteSaved(l *logs.Log, h *block.Header, published env.Time) {
 // storeAllowsEnd has the store write what a running node needs, and reports whether it has.
 func (tr *Tracker) storeAllowsEnd() bool {
 	// Streams wait for the bases to be on disk.
-	tr.located = true
+	tr.sync.NoteLocated()
 	tr.upkeep.Run()
 	if !tr.node.Store.Begun() || tr.saver.Backlogged() || tr.unreadHoldsStart() {
 		return false
@@ -548,7 +533,7 @@ func (tr *Tracker) storeAllowsEnd() bool {
 	// The check that tells is waited for like a peer's answer.
 	s := tr.start
 	firstMemory := len(tr.node.Store.Peers()) == 0 && len(tr.node.Contacts()) > 0
-	if firstMemory && tr.node.Table.Untested() && !s.forced && !s.waitOver(tr.node.Now()) {
+	if firstMemory && tr.node.Table.Untested() && !s.forced && !tr.sync.WaitOver(tr.node.Now()) {
 		return false
 	}
 	tr.memory.Remember()
@@ -562,7 +547,10 @@ func (tr *Tracker) endStart() {
 	tr.memory.CountSilent()
 	tr.start, tr.suspected = nil, env.Never
 	if s.forced {
+		tr.sync.Advance(local.Forced)
 		tr.inTouch = env.Never // the operator knows of the silence
+	} else {
+		tr.sync.Advance(local.Ended)
 	}
 	tr.node.Table.EndRollCall()
 	tr.heads.DropRelayed()
@@ -573,7 +561,7 @@ func (tr *Tracker) endStart() {
 	}
 	outdated := tr.listsUnanswered() && tr.heads.Count((*heads.Row).HasSay) > 0
 	if s.forced && tr.provenBehind() || !s.forced && (outdated || !tr.keepsUp()) {
-		tr.lapse = Behind
+		tr.sync.Advance(local.FellBehind)
 	} else {
 		tr.node.Env.Log.Info("the node is ready", "after", (tr.node.Now() - s.since).Round(time.Millisecond), "forced", s.forced)
 	}
@@ -585,21 +573,21 @@ func (tr *Tracker) logStart() {
 	s := tr.start
 	tr.node.Env.Log.Debug("the node is not ready yet", "why", string(tr.Why()), "peers", len(tr.heads.Rows()), "all_present", tr.node.Table.AllPresent(),
 		"answered", tr.heads.Count(func(r *heads.Row) bool { return r.Complete }), "counted", tr.heads.Count(tr.counts),
-		"quorum", s.quorumAt != env.Never, "open_claims", s.open, "awaited", tr.wants.Len(), "stalled", s.watchdog.Stalled(tr.node.Now()))
+		"phase", tr.phase().String(), "open_claims", s.open, "awaited", tr.wants.Len(), "stalled", s.watchdog.Stalled(tr.node.Now()))
 }
 
 // unreadHoldsStart reports whether the start has to wait for a part of the store that cannot be read. The node may
 // have signed blocks there that no peer has. With no confirmations it cannot count on its peers for any block.
 func (tr *Tracker) unreadHoldsStart() bool {
 	signs := len(tr.node.ListedKeys()) > 0
-	return tr.Starting() && !tr.start.forced && (signs || tr.node.Network.Confirmations == 0) && tr.node.Store.Stats().Blind
+	return tr.sync.Starting() && !tr.start.forced && (signs || tr.node.Network.Confirmations == 0) && tr.node.Store.Stats().Blind
 }
 
 // StartSuspectsOld reports whether a block may be from before this run, as far as the run's first start can tell.
 func (tr *Tracker) StartSuspectsOld(l *logs.Log, seq uint64) bool {
 	s := tr.start
 	first := s != nil && (s.cause == Starting || s.interrupted)
-	return first && (s.answeredAt == env.Never || seq <= s.named[l])
+	return first && (tr.phase() == local.Polling || seq <= s.named[l])
 }
 
 // MayReview reports whether a review may begin now, and if not, asks for a later one. A start's table has
@@ -617,18 +605,9 @@ func (tr *Tracker) MayReview() bool {
 	return true
 }
 
-// StartID returns the number by which a sentry tells the present start from the next.
-func (tr *Tracker) StartID() uint32 { return tr.start.id }
-
 // StartHeardAll reports whether the present start has tried every peer that it waits for.
 func (tr *Tracker) StartHeardAll() bool {
-	return tr.start.waitOver(tr.node.Now()) || tr.node.Table.Joined() && tr.heads.Count((*heads.Row).Untried) == 0
-}
-
-// StartLongAnswered reports whether the answers in the present start have made a quorum for AnswerWait.
-func (tr *Tracker) StartLongAnswered() bool {
-	at := tr.start.answeredAt
-	return at != env.Never && tr.node.Now()-at >= local.AnswerWait
+	return tr.sync.WaitOver(tr.node.Now()) || tr.node.Table.Joined() && tr.heads.Count((*heads.Row).Untried) == 0
 }
 
 // Spared returns the producer that the last start did not wait for, or nil, and whether the cause was its deferred blocks or else its backlog.

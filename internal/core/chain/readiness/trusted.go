@@ -21,7 +21,7 @@ type earlyWait struct {
 // reviewEarlyWait begins that wait, or goes on with it.
 func (tr *Tracker) reviewEarlyWait() {
 	s, now := tr.start, tr.node.Now()
-	if s.quorumAt != env.Never || !s.informed || !tr.saver.Withholds() || !tr.quorum(complete) {
+	if tr.phase() != local.Fetching || !tr.saver.Withholds() || !tr.quorum(complete) {
 		return
 	}
 	if s.early.quorum == nil {

@@ -57,7 +57,7 @@ func (s *Watchdog) takeOver(other *Watchdog) {
 // covers reports whether a block's bytes count as service. Those of a new push do not, or the chain's
 // own progress would keep a false claim alive.
 func (tr *Tracker) covers(s *Watchdog, w *intake.Want) bool {
-	return w.Published() <= s.before || tr.Starting() && !w.Pushed && tr.start.awaits(w)
+	return w.Published() <= s.before || tr.sync.Starting() && !w.Pushed && tr.awaits(w)
 }
 
 func (s *Watchdog) add(now env.Time, bytes int) {

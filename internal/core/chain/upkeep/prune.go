@@ -27,7 +27,7 @@ func (kp *Keeper) pruning() func() error {
 func (kp *Keeper) peersRanges(respondents heads.Respondents) map[ident.Key]store.PeersRange {
 	ranges := map[ident.Key]store.PeersRange{}
 	noteBeginnings := func(key ident.Key, told []wire.Head) {
-		if !kp.readiness.Informed() || !quorum.OverHalf(len(told), respondents.Count) {
+		if !kp.node.Sync.Informed() || !quorum.OverHalf(len(told), respondents.Count) {
 			return
 		}
 		var bases, starts []uint64
@@ -69,7 +69,7 @@ func (kp *Keeper) PruneSoon() {
 
 // StartAwaitsPruning reports whether the node is starting, and may still hold blocks that have expired in its absence.
 func (kp *Keeper) StartAwaitsPruning() bool {
-	return kp.readiness.Starting() && kp.prunedFor != kp.readiness.StartID()
+	return kp.node.Sync.Starting() && kp.prunedFor != kp.node.Sync.StartID()
 }
 
 // pruneDue reports whether it is time to prune. That also reads again what the disk has failed to read,

@@ -89,8 +89,8 @@ func (kp *Keeper) Run() {
 	prunes, start := kp.pruneDue(), kp.prunedFor
 	if prunes {
 		kp.pruned, change = now, kp.pruning()
-		if kp.readiness.Starting() && kp.readiness.Informed() {
-			start = kp.readiness.StartID()
+		if kp.node.Sync.Starting() && kp.node.Sync.Informed() {
+			start = kp.node.Sync.StartID()
 		}
 	}
 	if change == nil {
@@ -123,7 +123,7 @@ func (kp *Keeper) Run() {
 // is due. A new store gets all its bases at once, because its streams start with the first.
 func (kp *Keeper) unsavedHeads() func() error {
 	begun := kp.node.Store.Begun()
-	if !begun && !kp.readiness.Located() {
+	if !begun && !kp.node.Sync.Located() {
 		return nil
 	}
 	var (

@@ -97,8 +97,12 @@ func (c *Chain) Ready() bool { return c.node.Sync.Ready() }
 // Why returns why the node is not ready, or nothing.
 func (c *Chain) Why() Reason { return c.readiness.Why() }
 
-// ForceReady is the operator's word that no further peer is to be waited for.
-func (c *Chain) ForceReady() { c.readiness.ForceReady() }
+// ForceReady is the operator's word that no further peer is to be waited for. A block that the node's keys lack and do not get is lost then.
+func (c *Chain) ForceReady() {
+	c.readiness.NoticeSleep()
+	c.keys.WaiveHoles()
+	c.readiness.ForceReady()
+}
 
 // WithdrawForce takes back a ForceReady that the store has kept from taking effect.
 func (c *Chain) WithdrawForce() { c.readiness.WithdrawForce() }

@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk"
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/publish"
 	"github.com/larkcast/larkcast/internal/core/mesh"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
@@ -23,13 +23,13 @@ func (c *Chain) Service() mesh.Service {
 		Heard:        func(from *peer.Peer, _ time.Duration) { c.readiness.NoteCaller(from) },
 		Renewed:      c.met,
 		Resumed:      c.readiness.NoticeSleep,
-		PeersChanged: c.memory.PeersChanged,
+		PeersChanged: c.upkeep.PeersChanged,
 		Closed:       c.closed,
 	}
 }
 
 func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
-	if !c.wants.Screen(from, m) {
+	if !(owner{c.wants, c.keys}).Screen(from, m) {
 		return
 	}
 	switch m := m.(type) {
@@ -39,11 +39,11 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 	case *wire.AskWord, *wire.Word:
 		c.node.Trust.Handle(from, m)
 	case *wire.Describe:
-		c.heads.OnDescribe(from, m)
+		c.server.OnDescribe(from, m)
 	case *wire.Digest:
-		c.heads.OnDigest(from, m)
+		c.server.OnDigest(from, m)
 	case *wire.Heads:
-		c.heads.OnHeads(from, m)
+		c.onHeads(from, m)
 	case *wire.Hint:
 		c.heads.OnHint(from)
 	case *wire.List:
@@ -73,7 +73,7 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 // The next poll would come up to a tick later, and most likely go to the node's own side.
 func (c *Chain) met(p *peer.Peer) {
 	c.node.Trust.Met(p)
-	if !c.node.Sync.Starting() && c.heads.Count(func(r *heads.Row) bool { return !r.Chosen }) < local.Panel {
+	if !c.node.Sync.Starting() && c.heads.Count(func(r *peers.Row) bool { return !r.Chosen }) < local.Panel {
 		c.heads.Ask(p, false)
 	}
 }
@@ -90,6 +90,12 @@ func (c *Chain) Owner() bulk.Owner { return owner{c.wants, c.keys} }
 type owner struct {
 	*intake.Wants
 	keys *publish.Keys
+}
+
+// Screen shows a message to the parts that must see it even if it is turned away. It returns false if a header in it is forged.
+func (o owner) Screen(from *peer.Peer, m wire.Message) bool {
+	o.Wants.Screen(from, m)
+	return o.keys.Screen(from, m)
 }
 
 func (o owner) SignParity(producer ident.Key, message []byte, done func(block.Signature, bool)) {

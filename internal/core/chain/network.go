@@ -36,8 +36,14 @@ func (c *Chain) relist() {
 		c.endings.NoteDepartures(earlier)
 	}
 	c.heads.CompareClosed()
-	c.logs.Relist()
-	c.heads.ReportUnlisted()
+	for _, l := range c.logs.Relist() {
+		var end uint64
+		if wants := c.wants.Of(l); len(wants) > 0 {
+			end = wants[len(wants)-1].Header.Seq
+		}
+		c.endings.NoteClosed(l, end)
+	}
+	c.pursuer.ReportUnlisted()
 	c.wants.DropForbidden()
 	c.limiter.ShareDisk()
 	c.saver.DropForbidden()
@@ -47,7 +53,9 @@ func (c *Chain) relist() {
 	c.keys.ReviewListedKeys()
 	c.logs.RefreshChanged()
 	c.bases.AdoptProposals()
-	c.heads.AdoptListed()
+	for _, report := range c.heads.TakeListed() {
+		c.noteHead(report.Row, report.Head, true)
+	}
 }
 
 // locateAtOpen is locate for the keys that were listed during a stop. The store has only a sum of the earlier ones, so any may be new.

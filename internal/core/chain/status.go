@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain/endings"
 	"github.com/larkcast/larkcast/internal/core/chain/history"
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
@@ -43,7 +44,7 @@ type Status struct {
 	// Overruled has some of the node's own producers that most trusted nodes have sealed.
 	Overruled []ident.Key
 	Declined  []intake.Declined
-	Excluded  []history.Exclusion
+	Excluded  []endings.Exclusion
 	// Evicted has the last of some runs of blocks that peers know of and no longer hold, though they have not expired.
 	Evicted []store.Position
 	// Unsupplied has some blocks that streams wait for, and that every peer in reach has passed without the body.
@@ -79,7 +80,7 @@ func (c *Chain) Status() Status {
 	if l, deferred := c.readiness.Spared(); l != nil && !deferred && slices.ContainsFunc(c.wants.Of(l), func(w *intake.Want) bool { return w.Missed && w.Owed() }) {
 		s.Spared = []ident.Key{l.Key}
 	}
-	for _, found := range c.heads.CurrentLags() {
+	for _, found := range c.pursuer.CurrentLags() {
 		if found.Producer != (ident.Key{}) && len(s.Lagging) < local.MaxNamed {
 			s.Lagging = append(s.Lagging, found.Producer)
 		}

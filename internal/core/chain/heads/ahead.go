@@ -5,6 +5,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -20,34 +21,34 @@ const (
 // listAhead fills the path to a peer whose last answer was of use: it asks for the numbers beyond those that one answer
 // to the claim's own List can bring. That List follows these, so its answer ends the round, and what is missing then is
 // asked for again. It always names the lowest gaps, so a peer that sits on its share holds up nobody else.
-func (tb *Table) listAhead(l *logs.Log, cl *Claim, lowest uint64) {
-	p, room := cl.Row.Peer, tb.wants.Room(l)-local.MaxEntries
+func (pu *Pursuer) listAhead(l *logs.Log, cl *peers.Claim, lowest uint64) {
+	p, room := cl.Row.Peer, pu.wants.Room(l)-local.MaxEntries
 	var taken []wire.Span
-	for _, other := range tb.Claims(l) {
-		if other.list.Open() {
-			taken, room = append(taken, other.ahead...), room-len(other.ahead)*local.MaxEntries
+	for _, other := range pu.heads.Claims(l) {
+		if other.List.Open() {
+			taken, room = append(taken, other.Ahead...), room-len(other.Ahead)*local.MaxEntries
 		}
 	}
-	_, rate := tb.node.Uplink.Rates()
+	_, rate := pu.node.Uplink.Rates()
 	if p.UpKbit > 0 {
 		rate = min(rate, float64(p.UpKbit)*wire.Kbit)
 	}
-	lists := min(int(aheadShare*rate*p.RTT.Seconds())/answerBytes/len(tb.claimed), room/local.MaxEntries)
+	lists := min(int(aheadShare*rate*p.RTT.Seconds())/answerBytes/len(pu.heads.Claimed()), room/local.MaxEntries)
 	if lists <= 0 {
 		return
 	}
-	for _, gap := range tb.wants.Gaps(l, p, lowest+local.MaxEntries, cl.Last()) {
+	for _, gap := range pu.wants.Gaps(l, p, lowest+local.MaxEntries, cl.Last()) {
 		for seq := gap.First; seq <= gap.Last; {
 			if i := slices.IndexFunc(taken, func(s wire.Span) bool { return s.First <= seq && seq <= s.Last }); i >= 0 {
 				seq = taken[i].Last + 1
 				continue
 			}
-			if len(cl.ahead) == lists || !cl.Row.lists.Take(tb.node.Now(), 1, local.ListRate, local.ListBurst) {
+			if len(cl.Ahead) == lists || !cl.Row.MayList(pu.node.Now()) {
 				return
 			}
 			span := wire.Span{First: seq, Last: min(seq+local.MaxEntries-1, gap.Last)}
-			tb.RequestHeaders(l, p, 0, []wire.Span{span}, false)
-			cl.ahead, seq = append(cl.ahead, span), span.Last+1
+			pu.heads.RequestHeaders(l, p, 0, []wire.Span{span}, false)
+			cl.Ahead, seq = append(cl.Ahead, span), span.Last+1
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -15,67 +16,69 @@ import (
 )
 
 // weighParts tells the limiter how much of their room peers give a producer.
-func (tb *Table) weighParts(l *logs.Log, respondents Respondents) {
-	if len(tb.Claims(l)) == 0 {
+func (pu *Pursuer) weighParts(l *logs.Log, respondents peers.Respondents) {
+	if len(pu.heads.Claims(l)) == 0 {
 		return
 	}
 	var (
 		b     store.Backing
 		parts []uint8
 	)
-	for _, cl := range tb.Claims(l) {
-		if cl.backsRoom(l) {
+	for _, cl := range pu.heads.Claims(l) {
+		if backsRoom(cl, l) {
 			b.End = max(b.End, cl.Last())
 		}
-		if cl.backsRoom(l) && l.Former {
-			tb.countReplica(l, cl)
+		if backsRoom(cl, l) && l.Former {
+			pu.countReplica(l, cl)
 		}
-		if !tb.alike(cl) {
+		if !pu.alike(cl) {
 			continue
 		}
-		if cl.backsRoom(l) && !cl.FromSigner(l) && cl.Part > b.One.Part {
+		if backsRoom(cl, l) && !cl.FromSigner(l) && cl.Part > b.One.Part {
 			b.One = store.Holding{Through: cl.Last(), Part: cl.Part}
 		}
 		if respondents.Has(cl.Row) {
 			parts = append(parts, cl.Part)
 		}
 	}
-	if b.Confirmable = tb.claimsBy.Of(l).confirmable; l.Retired != nil {
+	if b.Confirmable = pu.pursuits.Of(l).confirmable; l.Retired != nil {
 		b.End, b.Confirmable = l.Retired[0].Seq, l.Retired[0].Seq
 	}
 	if part, told := quorum.Median(parts, respondents.Count); told {
-		unheard := tb.shortOfPanel((*Row).HasSay)
-		if through, held := tb.Median(l, respondents); held && (unheard <= 0 || tb.node.Sync.Starting()) {
+		unheard := pu.shortOfPanel((*peers.Row).HasSay)
+		if through, held := pu.heads.Median(l, respondents); held && (unheard <= 0 || pu.node.Sync.Starting()) {
 			b.Most = store.Holding{Through: through, Part: part}
-		} else if tb.limiter.Refusing(l, limits.OverShare) && part >= tb.node.Store.Part(l.Key) && !tb.node.Sync.Starting() {
-			tb.PollMore(max(0, tb.shortOfPanel(func(r *Row) bool { return r.Chosen && r.State < Silent })), local.FreshFor)
+		} else if pu.limiter.Refusing(l, limits.OverShare) && part >= pu.node.Store.Part(l.Key) && !pu.node.Sync.Starting() {
+			pu.heads.PollMore(max(0, pu.shortOfPanel(func(r *peers.Row) bool { return r.Chosen && r.State < peers.Silent })), local.FreshFor)
 		}
 	}
-	tb.limiter.Back(l, b)
-	tb.measure(l)
+	pu.limiter.Back(l, b)
+	pu.measure(l)
 }
 
 // backsRoom reports whether a claim's word counts for room. A peer that has yet to remove the key lets it go on, so what it holds is no finished history.
-func (cl *Claim) backsRoom(l *logs.Log) bool { return cl.Backs(l) && (cl.Closed || !l.Closed()) }
+func backsRoom(cl *peers.Claim, l *logs.Log) bool { return cl.Backs(l) && (cl.Closed || !l.Closed()) }
 
 // alike reports whether a peer tells a key's part, and has no more room than this node.
-func (tb *Table) alike(cl *Claim) bool { return cl.Part != 0 && tb.node.Store.Matches(cl.RoomKiB) }
+func (pu *Pursuer) alike(cl *peers.Claim) bool {
+	return cl.Part != 0 && pu.node.Store.Matches(cl.RoomKiB)
+}
 
 // measure asks a holder for the next headers whose sizes the limiter needs.
-func (tb *Table) measure(l *logs.Log) {
-	page := tb.limiter.NextPage(l)
+func (pu *Pursuer) measure(l *logs.Log) {
+	page := pu.limiter.NextPage(l)
 	if page == nil {
 		return
 	}
 	var holders []*peer.Peer
-	for _, cl := range tb.Claims(l) {
-		offers := tb.First(cl) <= page[0].First && page[0].First <= cl.Last() && !tb.bases.PutsOff(l, cl) // what is listed is also fetched
-		if offers && cl.backsRoom(l) && cl.Row.State < Silent {
+	for _, cl := range pu.heads.Claims(l) {
+		offers := pu.heads.First(cl) <= page[0].First && page[0].First <= cl.Last() && !pu.bases.PutsOff(l, cl) // what is listed is also fetched
+		if offers && backsRoom(cl, l) && cl.Row.State < peers.Silent {
 			holders = append(holders, cl.Row.Peer)
 		}
 	}
-	if p := tb.node.Pick(holders); p != nil && tb.Enter(p).lists.Take(tb.node.Now(), 1, local.ListRate, local.ListBurst) {
-		tb.RequestHeaders(l, p, 0, page, false)
+	if p := pu.node.Pick(holders); p != nil && pu.heads.Enter(p).MayList(pu.node.Now()) {
+		pu.heads.RequestHeaders(l, p, 0, page, false)
 	}
 }
 
@@ -89,11 +92,11 @@ type replica struct {
 
 // countReplica works out through which number a former key's blocks may have been confirmed. Replicas answer at
 // different times, so the furthest are remembered. Of those that sign with the key, one has published the blocks.
-func (tb *Table) countReplica(l *logs.Log, cl *Claim) {
-	set, needed := tb.claimsBy.Of(l), max(1, tb.node.Network.Confirmations)
+func (pu *Pursuer) countReplica(l *logs.Log, cl *peers.Claim) {
+	set, needed := pu.pursuits.Of(l), max(1, pu.node.Network.Confirmations)
 	set.confirmable = max(set.confirmable, min(cl.Confirmable, cl.Last()))
 	heard := replica{cl.Row.Peer.Key, min(cl.WhileListed, cl.Last()), cl.FromSigner(l)}
-	if tb.alike(cl) {
+	if pu.alike(cl) {
 		heard.through = max(heard.through, cl.Through)
 	}
 	if heard.through <= set.confirmable {
@@ -108,18 +111,18 @@ func (tb *Table) countReplica(l *logs.Log, cl *Claim) {
 	}
 }
 
-// head is the log's, with what the node knows of a former key's confirmations. Any block that it saved
+// Head is the log's, with what the node knows of a former key's confirmations. Any block that it saved
 // while it was cut off may have one: the other replicas can have died before anybody counted them.
-func (tb *Table) head(l *logs.Log, salt uint32) wire.Head {
-	h := tb.logs.Head(l, salt)
+func (pu *Pursuer) Head(l *logs.Log, salt uint32) wire.Head {
+	h := pu.logs.Head(l, salt)
 	if l.Former {
-		listed, cutOff := tb.node.Store.SavedWhileListed(l.Key)
-		h.WhileListed, h.Confirmable = listed, max(cutOff, tb.claimsBy.Of(l).confirmable)
+		listed, cutOff := pu.node.Store.SavedWhileListed(l.Key)
+		h.WhileListed, h.Confirmable = listed, max(cutOff, pu.pursuits.Of(l).confirmable)
 	}
 	return h
 }
 
 // shortOfPanel returns how many more rows must match to make a panel. A few accomplices can be most of a routine poll.
-func (tb *Table) shortOfPanel(match func(*Row) bool) int {
-	return min(local.Panel, local.Count(tb.node.Contacts(), func(p *peer.Peer) bool { return !p.Suspect() })) - tb.Count(match)
+func (pu *Pursuer) shortOfPanel(match func(*peers.Row) bool) int {
+	return min(local.Panel, local.Count(pu.node.Contacts(), func(p *peer.Peer) bool { return !p.Suspect() })) - pu.heads.Count(match)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -27,21 +28,21 @@ const (
 // Overdue reports whether the node awaits a block that a claim's peer has held for SettleTime, or has no room for it.
 // Far above a hole in the peer's history, it is enough that the peer has long held more blocks.
 // A block whose header has yet to come counts if a later header proves that its number was signed.
-func (tb *Table) Overdue(l *logs.Log, cl *Claim) bool {
-	set := tb.claimsBy.Of(l)
-	if tb.limiter.LimitOf(l) != "" {
-		return l.LacksLongHeld(&cl.Head) || set.siblingDue != 0 && tb.node.Now() >= set.siblingDue && tb.logs.ShowsSibling(l, &cl.Head)
+func (pu *Pursuer) Overdue(l *logs.Log, cl *peers.Claim) bool {
+	set := pu.pursuits.Of(l)
+	if pu.limiter.LimitOf(l) != "" {
+		return l.LacksLongHeld(&cl.Head) || set.siblingDue != 0 && pu.node.Now() >= set.siblingDue && pu.logs.ShowsSibling(l, &cl.Head)
 	}
-	if next, _ := tb.wants.Between(l, l.Through+1, l.Through+1); len(next) == 0 && l.Through < l.Top && tb.awaitsList(l, cl) {
+	if next, _ := pu.wants.Between(l, l.Through+1, l.Through+1); len(next) == 0 && l.Through < l.Top && pu.awaitsList(l, cl) {
 		return true
 	}
-	wants, _ := tb.wants.Between(l, l.Base, cl.Top) // lower ones are fetched only for a stream
+	wants, _ := pu.wants.Between(l, l.Base, cl.Top) // lower ones are fetched only for a stream
 	return slices.ContainsFunc(wants, func(w *intake.Want) bool {
-		if w.Header.Seq <= l.Through || tb.isSibling(w) {
-			return w.Owed() && tb.holdsOldSibling(w, cl)
+		if w.Header.Seq <= l.Through || pu.isSibling(w) {
+			return w.Owed() && pu.holdsOldSibling(w, cl)
 		}
 		held := cl.LongHeld(w.Header.Seq) || cl.Counted > l.Held()
-		return w.Owed() && tb.wants.Lags(w) && (held || w.Header.Seq <= cl.Through && tb.longMissed(w))
+		return w.Owed() && pu.wants.Lags(w) && (held || w.Header.Seq <= cl.Through && pu.longMissed(w))
 	})
 }
 
@@ -50,33 +51,33 @@ func (tb *Table) Overdue(l *logs.Log, cl *Claim) bool {
 //
 // A node that has lost many contacts depends on this, and so leaves itself the time for a poll. Most of the contacts that
 // it has now are of its own side. They have only just fetched the block, while most of the network may have held it all along.
-func (tb *Table) longMissed(w *intake.Want) bool {
+func (pu *Pursuer) longMissed(w *intake.Want) bool {
 	limit := local.LateAfter
-	if tb.memory.OneSidedSince(w.Born) {
+	if pu.memory.OneSidedSince(w.Born) {
 		limit = local.SettleTime
 	}
-	return w.Late() && tb.node.Now()-w.Noted+hearingTime >= limit
+	return w.Late() && pu.node.Now()-w.Noted+hearingTime >= limit
 }
 
 // isSibling reports whether the number of an awaited block is held in another version. That a peer holds the number
 // says nothing of such a block.
-func (tb *Table) isSibling(w *intake.Want) bool {
-	return len(tb.node.Store.Versions(w.Log.Key, w.Header.Seq)) > 0
+func (pu *Pursuer) isSibling(w *intake.Want) bool {
+	return len(pu.node.Store.Versions(w.Log.Key, w.Header.Seq)) > 0
 }
 
 // holdsOldSibling reports whether a claim's peer may have held an awaited sibling for SettleTime. A head does not say since when a version
 // is held, so the node takes the earliest time that is possible. Nor does it name every version, so an offer will do too.
 // Forks can differ for other causes, and no request for a deferred block ever shows that. So of one that few offer, only offers count.
-func (tb *Table) holdsOldSibling(w *intake.Want, cl *Claim) bool {
+func (pu *Pursuer) holdsOldSibling(w *intake.Want, cl *peers.Claim) bool {
 	fewOffer := w.NotYet() && len(w.Holders()) < local.Panel
-	shown := slices.Contains(w.Holders(), cl.Row.Peer) || !fewOffer && tb.logs.ShowsSibling(w.Log, &cl.Head)
-	return tb.node.Now()-max(w.Born, cl.agreed) >= local.SettleTime && shown && !w.LackedBy(cl.Row.Peer)
+	shown := slices.Contains(w.Holders(), cl.Row.Peer) || !fewOffer && pu.logs.ShowsSibling(w.Log, &cl.Head)
+	return pu.node.Now()-max(w.Born, cl.Agreed) >= local.SettleTime && shown && !w.LackedBy(cl.Row.Peer)
 }
 
 // rulesOutSiblings reports whether a head's sender holds nothing but one unbroken chain, all of which this node holds too.
-func (tb *Table) rulesOutSiblings(l *logs.Log, h *wire.Head) bool {
+func (pu *Pursuer) rulesOutSiblings(l *logs.Log, h *wire.Head) bool {
 	oneChain := h.Forks == 0 && h.Unlinked == 0 && !h.Gapped
-	return oneChain && h.Through <= l.Through && l.Unlinked == logs.Print{} && !tb.logs.ShowsSibling(l, h)
+	return oneChain && h.Through <= l.Through && l.Unlinked == logs.Print{} && !pu.logs.ShowsSibling(l, h)
 }
 
 // Lags returns the lags among some of the rows, by a test of what is overdue. suspected says that at least
@@ -86,77 +87,72 @@ func (tb *Table) rulesOutSiblings(l *logs.Log, h *wire.Head) bool {
 // So enough of those will do too, if over a third of all agree.
 //
 // The table is only a sample, and may miss a majority. So one holder will do, if enough of the other peers share the lag.
-func (tb *Table) Lags(enough quorum.Share, among func(*Row) bool, overdue func(*logs.Log, *Claim) bool) (all []Lag, suspected bool) {
-	return tb.lags(enough, among, func(r *Row) bool { return r.sharesLag && among(r) }, overdue)
+func (pu *Pursuer) Lags(enough quorum.Share, among func(*peers.Row) bool, overdue func(*logs.Log, *peers.Claim) bool) (all []Lag, suspected bool) {
+	return pu.lags(enough, among, func(r *peers.Row) bool { return r.SharesLag && among(r) }, overdue)
 }
 
 // OwnLags is CurrentLags by the peers' heads alone. Only these are told to others, so that no two nodes keep each other behind.
-func (tb *Table) OwnLags() []Lag {
-	return tb.provenLags(func(among func(*Row) bool) ([]Lag, bool) {
-		return tb.lags(quorum.OverHalf, among, func(*Row) bool { return false }, tb.Overdue)
+func (pu *Pursuer) OwnLags() []Lag {
+	return pu.provenLags(func(among func(*peers.Row) bool) ([]Lag, bool) {
+		return pu.lags(quorum.OverHalf, among, func(*peers.Row) bool { return false }, pu.Overdue)
 	})
 }
 
 // provenLags returns the lags that the current answers show, and still do beside the last answers of the peers that are late.
 // Such a peer keeps its say until it is found silent, or one holder among few peers would be most of them at each lost datagram.
-func (tb *Table) provenLags(lagsAmong func(func(*Row) bool) ([]Lag, bool)) []Lag {
-	current, _ := lagsAmong(tb.answers)
+func (pu *Pursuer) provenLags(lagsAmong func(func(*peers.Row) bool) ([]Lag, bool)) []Lag {
+	current, _ := lagsAmong(pu.answers)
 	if len(current) == 0 {
 		return nil
 	}
-	withLate, _ := lagsAmong((*Row).HasSay)
+	withLate, _ := lagsAmong((*peers.Row).HasSay)
 	return slices.DeleteFunc(current, func(found Lag) bool { return !slices.Contains(withLate, found) })
 }
 
-func (tb *Table) answers(r *Row) bool { return r.Answers(tb.node.Now()) }
+func (pu *Pursuer) answers(r *peers.Row) bool { return r.Answers(pu.node.Now()) }
 
-func (tb *Table) lags(enough quorum.Share, among, sharing func(*Row) bool, overdue func(*logs.Log, *Claim) bool) (all []Lag, suspected bool) {
-	respondents, sharers := tb.Count(among), tb.Count(sharing)
-	dialable := func(r *Row) bool { return among(r) && tb.node.Table.Dialable(r.Peer) }
-	tally := func(found Lag, holdersAmong func(func(*Row) bool) int) {
+func (pu *Pursuer) lags(enough quorum.Share, among, sharing func(*peers.Row) bool, overdue func(*logs.Log, *peers.Claim) bool) (all []Lag, suspected bool) {
+	respondents, sharers := pu.heads.Count(among), pu.heads.Count(sharing)
+	dialable := func(r *peers.Row) bool { return among(r) && pu.node.Table.Dialable(r.Peer) }
+	tally := func(found Lag, holdersAmong peers.Holders) {
 		holders := holdersAmong(among)
 		suspected = suspected || holders > 0 && !found.Greedy
 		shared := holders > 0 && sharers > 0 && enough(sharers-holdersAmong(sharing), respondents-holders)
-		if shared || enough(holders, respondents) || quorum.OverAThird(holders, respondents) && enough(holdersAmong(dialable), tb.Count(dialable)) {
+		if shared || enough(holders, respondents) || quorum.OverAThird(holders, respondents) && enough(holdersAmong(dialable), pu.heads.Count(dialable)) {
 			all = append(all, found)
 		}
 	}
-	for _, s := range tb.unlisted {
-		if tb.MostListed(s.denies) {
-			continue
-		}
-		tally(Lag{Producer: s.key}, func(some func(*Row) bool) int {
-			return local.Count(s.reports, func(r report) bool { return some(r.row) && tb.settled(s, r.head) })
-		})
+	for key, holders := range pu.heads.Unlisted() {
+		tally(Lag{Producer: key}, holders)
 	}
-	for _, l := range tb.claimed {
+	for _, l := range pu.heads.Claimed() {
 		if local.Count(all, func(found Lag) bool { return !found.Greedy }) >= local.MaxNamed {
 			break
 		}
-		tally(Lag{l.Key, tb.limiter.Greedy(l)}, func(some func(*Row) bool) int {
-			return local.Count(tb.Claims(l), func(cl *Claim) bool { return some(cl.Row) && overdue(l, cl) })
+		tally(Lag{l.Key, pu.limiter.Greedy(l)}, func(some func(*peers.Row) bool) int {
+			return local.Count(pu.heads.Claims(l), func(cl *peers.Claim) bool { return some(cl.Row) && overdue(l, cl) })
 		})
 	}
 	return all, suspected
 }
 
 // CurrentLags returns the lags among the peers whose answers stand for what they hold now.
-func (tb *Table) CurrentLags() []Lag {
-	return tb.provenLags(func(among func(*Row) bool) ([]Lag, bool) { return tb.Lags(quorum.OverHalf, among, tb.Overdue) })
+func (pu *Pursuer) CurrentLags() []Lag {
+	return pu.provenLags(func(among func(*peers.Row) bool) ([]Lag, bool) { return pu.Lags(quorum.OverHalf, among, pu.Overdue) })
 }
 
 // MayBeOverdue is overdue, but counts blocks whose headers are yet to be listed too.
-func (tb *Table) MayBeOverdue(l *logs.Log, cl *Claim) bool {
-	return tb.Overdue(l, cl) || tb.awaitsList(l, cl) || cl.Open && !cl.Expired() && tb.logs.ShowsSibling(l, &cl.Head)
+func (pu *Pursuer) MayBeOverdue(l *logs.Log, cl *peers.Claim) bool {
+	return pu.Overdue(l, cl) || pu.awaitsList(l, cl) || cl.Open && !cl.Expired() && pu.logs.ShowsSibling(l, &cl.Head)
 }
 
 // awaitsList reports whether a claim's peer is still being asked for a number that it has long held, and the node lacks.
-func (tb *Table) awaitsList(l *logs.Log, cl *Claim) bool {
-	return cl.Open && !cl.Expired() && l.LacksLongHeld(&cl.Head) && !tb.wants.Surveyed(l, cl.Counted) && cl.Settled <= cl.target
+func (pu *Pursuer) awaitsList(l *logs.Log, cl *peers.Claim) bool {
+	return cl.Open && !cl.Expired() && l.LacksLongHeld(&cl.Head) && !pu.wants.Surveyed(l, cl.Counted) && cl.Settled <= cl.Target
 }
 
 // UnlistedLags returns the lags on unlisted producers by the peers' last answers, current or not.
-func (tb *Table) UnlistedLags() []Lag {
-	all, _ := tb.Lags(quorum.OverHalf, (*Row).HasSay, func(*logs.Log, *Claim) bool { return false })
+func (pu *Pursuer) UnlistedLags() []Lag {
+	all, _ := pu.Lags(quorum.OverHalf, (*peers.Row).HasSay, func(*logs.Log, *peers.Claim) bool { return false })
 	return all
 }

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
@@ -38,7 +38,7 @@ func NewExpiredForks(node *local.Node, logs *logs.Set, wants *intake.Wants) *Exp
 }
 
 // NoteHead compares records with a chosen peer, if either has any.
-func (fs *ExpiredForks) NoteHead(l *logs.Log, r *heads.Row, h wire.Head) {
+func (fs *ExpiredForks) NoteHead(l *logs.Log, r *peers.Row, h wire.Head) {
 	if !h.HasEnds && l.Ends == 0 || !r.Chosen {
 		return
 	}

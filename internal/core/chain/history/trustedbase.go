@@ -1,9 +1,9 @@
 package history
 
 import (
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
@@ -20,7 +20,7 @@ type dispute struct {
 // expiredForTrusted reports whether two trusted nodes say that a producer's next block has expired, and no consumer here is owed it.
 // Other peers then have no vote: they could hold the base back for good, by claiming the block or by naming nothing.
 func (bs *Bases) expiredForTrusted(l *logs.Log) bool {
-	expired := func(cl *heads.Claim) bool {
+	expired := func(cl *peers.Claim) bool {
 		return bs.heads.First(cl) > l.Through+1 && !cl.Skipped && !cl.Expired() && cl.Row.HasSay() && bs.heads.Trusted(cl.Row)
 	}
 	return local.Count(bs.heads.Claims(l), expired) >= local.Seconded && l.Through < bs.node.Store.Consumed(l.Key)
@@ -53,7 +53,7 @@ func (bs *Bases) heardTrusted(l *logs.Log) bool {
 }
 
 // onlyTrusted reports whether a row has a say only because its node is trusted. That word alone skips nothing.
-func (bs *Bases) onlyTrusted(r *heads.Row) bool {
+func (bs *Bases) onlyTrusted(r *peers.Row) bool {
 	return bs.heads.Trusted(r) && !bs.node.IsContact(r.Peer)
 }
 
@@ -61,7 +61,7 @@ func (bs *Bases) onlyTrusted(r *heads.Row) bool {
 // baseVetoFor, so one that shows no header, or raises its base a block at a time, cannot drag the search out.
 func (bs *Bases) lowerToTrusted(l *logs.Log, proposed uint64) uint64 {
 	d, now := &bs.origins.Of(l).search.dispute, bs.node.Now()
-	var lowest *heads.Row
+	var lowest *peers.Row
 	for _, cl := range bs.heads.Claims(l) {
 		first := bs.heads.First(cl)
 		if first <= l.Through+1 || first >= proposed || !cl.Row.HasSay() || !bs.heads.Trusted(cl.Row) {

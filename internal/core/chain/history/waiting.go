@@ -3,8 +3,8 @@ package history
 import (
 	"maps"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -21,10 +21,10 @@ type waiting struct {
 
 // NoteWaiting takes a peer's head, and on a key's node or a sentry takes back a skip if most peers wait for one of its blocks.
 // The history then begins with the block before it, which a replacement has to name.
-func (bs *Bases) NoteWaiting(l *logs.Log, r *heads.Row, h wire.Head) {
+func (bs *Bases) NoteWaiting(l *logs.Log, r *peers.Row, h wire.Head) {
 	o := bs.origins.Of(l)
 	// A sentry that has restarted does not know which keys sign behind it.
-	if !bs.HasSkip(l) || l.Closed() || !bs.node.Signs(l.Key) && len(bs.node.Table.Private()) == 0 {
+	if !bs.logs.HasSkip(l) || l.Closed() || !bs.node.Signs(l.Key) && len(bs.node.Table.Private()) == 0 {
 		o.waiting = nil
 		return
 	}
@@ -34,11 +34,11 @@ func (bs *Bases) NoteWaiting(l *logs.Log, r *heads.Row, h wire.Head) {
 		return
 	}
 	if o.waiting == nil {
-		o.waiting = map[*heads.Row]waiting{}
+		o.waiting = map[*peers.Row]waiting{}
 	}
 	o.waiting[r] = waiting{h.Through, bs.node.Now()}
 	// A peer that has caught up sends no head.
-	maps.DeleteFunc(o.waiting, func(r *heads.Row, w waiting) bool { return r.State == heads.Dropped || w.heard < r.AsOf })
+	maps.DeleteFunc(o.waiting, func(r *peers.Row, w waiting) bool { return r.State == peers.Dropped || w.heard < r.AsOf })
 	respondents := bs.heads.Respondents()
 	var numbers []uint64
 	for r, w := range o.waiting {
@@ -53,7 +53,7 @@ func (bs *Bases) NoteWaiting(l *logs.Log, r *heads.Row, h wire.Head) {
 	base := max(1, after)
 	bs.node.Env.Log.Warn("most peers wait for a block that this node has skipped, so its history begins earlier", "producer", l.Key, "first", base)
 	o.waiting = nil
-	bs.noteCheckpointed(l, base-1)
+	bs.logs.NoteCheckpointed(l, base-1)
 	bs.logs.BeginEarlier(l, base)
-	bs.readiness.Alarm()
+	bs.progress.Alarm()
 }

@@ -107,7 +107,7 @@ func (ws *Wants) nextHolder(l *logs.Log, c *ageCheck) (holder *peer.Peer, more b
 	if len(c.wants) > 0 && holder == nil {
 		c.tries++
 		if !ws.node.Sync.Starting() {
-			ws.readiness.Alarm()
+			ws.progress.Alarm()
 		}
 	}
 	ws.saver.SaveNext()

@@ -156,8 +156,8 @@ func (ws *Wants) askForBodies(l *logs.Log, p *peer.Peer, needs []*need, hops uin
 			spans = append(spans, wire.Span{First: n.header.Seq, Last: n.header.Seq})
 		}
 	}
-	if len(spans) > MaxSpans {
-		spans = spans[ws.node.Env.Rand.IntN(len(spans)-MaxSpans+1):][:MaxSpans]
+	if len(spans) > local.MaxSpans {
+		spans = spans[ws.node.Env.Rand.IntN(len(spans)-local.MaxSpans+1):][:local.MaxSpans]
 	}
 	ws.node.Uplink.Send(p, wire.Control, &wire.List{Producer: l.Name, Bodies: true, Hops: hops, Spans: spans})
 }

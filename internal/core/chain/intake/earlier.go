@@ -23,7 +23,7 @@ func (ws *Wants) MayPredateRun(h *block.Header) bool {
 // noteEarlier notes a new header that may be from before this run: by its age, because a peer named it
 // in the start, or because too few peers have answered yet to tell.
 func (ws *Wants) noteEarlier(w *Want) {
-	if w.Published() < ws.node.Started || ws.readiness.StartSuspectsOld(w.Log, w.Header.Seq) {
+	if w.Published() < ws.node.Started || ws.progress.StartSuspectsOld(w.Log, w.Header.Seq) {
 		ws.backlogs.Of(w.Log).earlier = max(ws.backlogs.Of(w.Log).earlier, w.Header.Seq)
 	}
 }

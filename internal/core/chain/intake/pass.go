@@ -83,8 +83,8 @@ func (sv *Saver) passed(wants []*Want) {
 	for _, w := range wants {
 		sv.node.Env.Count("passed_blocks")
 		sv.logs.NoteBlock(w.Log, w.Header)
-		sv.readiness.NoteSaved(w.Log, w.Header, w.Published())
-		sv.readiness.CreditBody(w, 0)
+		sv.progress.NoteSaved(w.Log, w.Header, w.Published())
+		sv.progress.CreditBody(w, 0)
 		sv.wants.noteServed(w.Log, w)
 	}
 	for i, w := range wants {

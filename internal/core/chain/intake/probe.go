@@ -67,7 +67,7 @@ func (sv *Saver) ProbeDisk() {
 		Done: func() {
 			sv.writing, r.probed, r.failing = false, sv.node.Now(), err != nil
 			if errors.Is(err, store.ErrFull) {
-				sv.upkeep.PruneSoon()
+				sv.node.PruneSoon()
 			}
 			if err == nil && r.last-r.first >= local.LateAfter {
 				sv.refusals = nil

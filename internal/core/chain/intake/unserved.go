@@ -96,7 +96,7 @@ func (ws *Wants) Complete(ref block.Ref, body []byte) bool {
 	if !w.refills {
 		w.Trace.Complete(ws.node.Now())
 		ws.backdate(w)
-		ws.readiness.CreditBody(w, len(body))
+		ws.progress.CreditBody(w, len(body))
 	}
 	if !ws.saver.hasRoom(w, len(body)) {
 		ws.node.Env.Count("blocks_waiting_for_disk")

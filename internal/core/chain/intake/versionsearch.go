@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/ask"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
@@ -26,8 +27,8 @@ type VersionSearches struct {
 	lists env.Bucket
 }
 
-// NewVersionSearches returns one with no search.
-func NewVersionSearches(node *local.Node) *VersionSearches {
+// newVersionSearches returns one with no search.
+func newVersionSearches(node *local.Node) *VersionSearches {
 	vs := &VersionSearches{node: node}
 	vs.timer = vs.node.Env.NewTimer(vs.review)
 	return vs
@@ -41,10 +42,10 @@ const (
 
 type versionSearch struct {
 	store.Position
-	nonce   uint32
-	unasked []*peer.Peer
-	open    int // how many questions are unanswered
-	margin  int // how many more peers have answered than have stayed silent
+	nonce            uint32
+	unasked          []*peer.Peer
+	open             int // how many questions are unanswered
+	answered, silent int // peers
 	// deferring has the sentries, among those still asked, whose applications put the version off.
 	deferring []*peer.Peer
 	lastRead  env.Time
@@ -89,7 +90,7 @@ func (vs *VersionSearches) onlyDeferred(p store.Position) bool {
 
 // unheard reports whether most peers have left a search unanswered, so that its end shows no loss.
 func (vs *VersionSearches) unheard(p store.Position) bool {
-	return slices.ContainsFunc(vs.all, func(s *versionSearch) bool { return s.Position == p && s.margin < 0 })
+	return slices.ContainsFunc(vs.all, func(s *versionSearch) bool { return s.Position == p && quorum.OverHalf(s.silent, s.answered+s.silent) })
 }
 
 // makeRoom reports whether another search may begin. If need be it forgets the oldest that has ended.
@@ -137,11 +138,11 @@ func (vs *VersionSearches) ask(s *versionSearch, to *peer.Peer) bool {
 			if s.open--; sentrySeeks {
 				s.unasked = append(s.unasked, to)
 			} else {
-				s.margin++
+				s.answered++
 			}
 			return ask.Complete
 		},
-		Unanswered: func() { s.open, s.margin, s.deferring = s.open-1, s.margin-1, slices.DeleteFunc(s.deferring, isAsked) },
+		Unanswered: func() { s.open, s.silent, s.deferring = s.open-1, s.silent+1, slices.DeleteFunc(s.deferring, isAsked) },
 	})
 	return true
 }

@@ -13,10 +13,8 @@ import (
 
 // Limiter keeps what each producer has used of its limits.
 type Limiter struct {
-	node      *local.Node
-	heads     Heads
-	readiness Readiness
-	upkeep    Upkeep
+	node  *local.Node
+	heads Claims
 
 	usages logs.Slot[Usage]
 	rests  logs.Slot[rest]
@@ -24,25 +22,12 @@ type Limiter struct {
 }
 
 // New returns a Limiter that has charged nothing.
-func New(node *local.Node) *Limiter { return &Limiter{node: node} }
+func New(node *local.Node, heads Claims) *Limiter { return &Limiter{node: node, heads: heads} }
 
-// Connect names the other parts. Call it once, before anything else.
-func (lm *Limiter) Connect(heads Heads, readiness Readiness, upkeep Upkeep) {
-	lm.heads, lm.readiness, lm.upkeep = heads, readiness, upkeep
-}
-
-// Heads is what this package needs of heads.Table, which knows what peers hold.
-type Heads interface {
-	HeldByMost(l *logs.Log) uint64
-	HighestClaimed(l *logs.Log) (top uint64)
-}
-
-// Readiness is what this package needs of readiness.Tracker, which knows whether the node has caught up.
-type Readiness interface {
-}
-
-// Upkeep is what this package needs of upkeep.Keeper, which prunes the store and writes its small state.
-type Upkeep interface {
-	PruneSoon()
-	StartAwaitsPruning() bool
+// Claims is what peers say that they hold of a producer.
+type Claims interface {
+	// HeldByMost returns the number through which most of them hold its blocks, or zero.
+	HeldByMost(*logs.Log) uint64
+	// HighestClaimed returns the highest number that any claims, or zero.
+	HighestClaimed(*logs.Log) uint64
 }

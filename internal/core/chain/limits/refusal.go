@@ -66,8 +66,8 @@ func (lm *Limiter) NoteLimited(l *logs.Log, h *block.Header, limit Limit) {
 	use.limit, use.limitedAt = limit, lm.node.Now()
 	use.pardoned = false
 	if limit == OverShare {
-		use.roomy = lm.node.Store.Roomy(h) && !lm.upkeep.StartAwaitsPruning()
-		lm.upkeep.PruneSoon()
+		use.roomy = lm.node.Store.Roomy(h) && !lm.node.StartAwaitsPruning()
+		lm.node.PruneSoon()
 	}
 }
 

@@ -2,7 +2,7 @@
 // and the times that several parts count on.
 //
 // Invariants:
-//   - Only package chain sets a Node's fields, and after Start only Network. Sync is the exception.
+//   - Only package chain sets a Node's fields, and after Start only Network. Sync and Pruned name their own writers.
 //   - What a peer makes the node send through Answer is paid from a budget, unless it is a private peer.
 package local
 
@@ -45,9 +45,11 @@ type Node struct {
 	// Started is when this run began.
 	Started env.Time
 	Sync    Sync
+	Pruned  Pruned
 
 	reviewer    *env.Timer
 	budgets     budgets
+	tracked     map[ident.Key]bool
 	onDisk      []*diskJob
 	awake       env.Time
 	slept       time.Duration
@@ -104,6 +106,7 @@ func (nd *Node) ListedKeys() (keys []ident.Key) {
 func (nd *Node) Start(review func()) {
 	nd.ID, nd.Started, nd.awake = nd.Self.ID(), nd.Now(), nd.Now()
 	nd.Sync = Sync{env: nd.Env, phase: Ready} // while the store is read; the first start begins before any event
+	nd.Pruned.At, nd.tracked = nd.Now(), map[ident.Key]bool{}
 	nd.reviewer = nd.Env.NewTimer(review)
 }
 
@@ -121,6 +124,13 @@ func (nd *Node) Slept() time.Duration { return nd.slept }
 
 // Signs reports whether a key signs here.
 func (nd *Node) Signs(key ident.Key) bool { return slices.Contains(nd.Signing, key) }
+
+// Tracks reports whether a key signs here, or on a node for which this one is a sentry. The node then
+// seeks and keeps that key's highest header, with or without its block.
+func (nd *Node) Tracks(key ident.Key) bool { return nd.tracked[key] }
+
+// Track adds a key to those.
+func (nd *Node) Track(key ident.Key) { nd.tracked[key] = true }
 
 // Now returns the time of the event that is being handled.
 func (nd *Node) Now() env.Time { return nd.Env.Now() }

@@ -45,6 +45,13 @@ const (
 	// and again for forks.
 	EntriesPerDatagram = 4
 	MaxEntries         = 12 * EntriesPerDatagram
+	// MaxSpans is how many spans of numbers one List may name.
+	MaxSpans = 24
+	// MaxListed is the most heads sent for one part of a digest. More saves a round trip, and sends
+	// more heads that do not differ.
+	MaxListed = 8
+	// NextInLine is how many of the blocks that a history needs next always have room to be awaited.
+	NextInLine = 16
 	// ListRetry is the pause after a List that brought nothing, and the least wait for an answer.
 	ListRetry = 300 * time.Millisecond
 	// ListRate is Lists a second to one peer: about what the least budget for answers carries.

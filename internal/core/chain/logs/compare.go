@@ -29,7 +29,7 @@ func (ls *Set) ShowsSibling(l *Log, h *wire.Head) bool {
 // MayReuseNumber reports whether a head's run of blocks ends inside the window, at a number that has expired here. A producer on
 // an old disk may have signed that again. No node need hold both versions, so no fork would show it.
 func (ls *Set) MayReuseNumber(l *Log, h *wire.Head) bool {
-	return h.Start <= h.Through && ls.bases.Expired(l, h.Through) && (h.Through < l.Top || l.OtherTip(h)) &&
+	return h.Start <= h.Through && ls.Expired(l, h.Through) && (h.Through < l.Top || l.OtherTip(h)) &&
 		len(ls.node.Store.Versions(l.Key, h.Through)) == 0
 }
 

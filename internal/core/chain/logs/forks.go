@@ -168,7 +168,7 @@ func (ls *Set) Capped() []*block.Header {
 // Other blocks do not count, or false ages could bring all expired history back to every node.
 func (ls *Set) lateSibling(l *Log, seq uint64) bool {
 	late := func(h *block.Header) bool {
-		return h.Replaces || ls.bases.Expired(l, seq) && !ls.PastWindow(h) && !ls.NamedNext(l, seq, h.Hash)
+		return h.Replaces || ls.Expired(l, seq) && !ls.PastWindow(h) && !ls.NamedNext(l, seq, h.Hash)
 	}
 	return seq < l.Base && slices.ContainsFunc(ls.node.Store.Versions(l.Key, seq), late) && ls.InWindow(l, seq)
 }

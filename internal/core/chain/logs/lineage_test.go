@@ -21,7 +21,7 @@ func scarred(t *testing.T, blocks int) (*Set, *Log, *block.Header) {
 	}
 	s := st.Open(t, memfs.New())
 	st.Save(t, s, 0, items...)
-	return New(&local.Node{Store: s}, nil), &Log{Key: st.Alice, Base: 1, Through: parent.Seq, forks: forks{{seq: 2}}}, parent
+	return &Set{node: &local.Node{Store: s}}, &Log{Key: st.Alice, Base: 1, Through: parent.Seq, forks: forks{{seq: 2}}}, parent
 }
 
 // Each lookup of a number allocates, so allocations count the visits.

@@ -17,9 +17,8 @@ import (
 // Set is the logs. A listed key has one only once something is known of its blocks, so that
 // the size of the list costs nothing.
 type Set struct {
-	node    *local.Node
-	bases   Bases
-	endings Endings
+	node     *local.Node
+	observer Observer
 
 	byName      map[wire.Producer]*Log
 	published   []*Log             // those with a header, in order of name
@@ -31,33 +30,22 @@ type Set struct {
 	unsaved  []*Log          // those with a base, a latest header or a removal that the store may lack
 	capped   []*block.Header // one version of each of the latest numbers to become full
 	revision uint64          // of the store, up to which the logs have been refreshed
-	opened   func(*Log)
+	skips    skips
 	made     int // how many logs there have been
 }
 
-// New returns a Set with no logs. It calls opened with each that it makes, before it reads that log's blocks.
-func New(node *local.Node, opened func(*Log)) *Set {
+// New returns a Set with no logs, and the skips that the store has kept.
+func New(node *local.Node, observer Observer) *Set {
 	ls := &Set{node: node, proven: map[ident.Key]bool{}}
-	ls.opened, ls.byName, ls.sums = opened, map[wire.Producer]*Log{}, map[ident.Subtree]sums{}
+	ls.observer, ls.byName, ls.sums = observer, map[wire.Producer]*Log{}, map[ident.Subtree]sums{}
+	ls.loadSkips()
 	return ls
 }
 
-// Connect names the other parts. Call it once, before anything else.
-func (ls *Set) Connect(bases Bases, endings Endings) {
-	ls.bases, ls.endings = bases, endings
-}
-
-// Bases is what this package needs of history.Bases, which decides where histories begin.
-type Bases interface {
-	Expired(l *Log, seq uint64) bool
-	HasSkip(l *Log) bool
-	ReclaimFrom(l *Log, fork uint64)
-	SkippedTo(l *Log, first uint64) bool
-	WeighHeld(l *Log)
-}
-
-// Endings is what this package needs of history.Endings, which decides where closed histories end.
-type Endings interface {
-	Begin(l *Log)
-	Save(l *Log)
+// Observer is told of a log before the log reads the store, and may move its base then.
+type Observer interface {
+	// Opened is called once, for a new log.
+	Opened(*Log)
+	// Refreshing is called at each refresh.
+	Refreshing(*Log)
 }

@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
@@ -143,13 +142,13 @@ func (mem *Memory) keyAt(addr netip.AddrPort, p *peer.Peer) ident.Key {
 // They must be most of its nodes too, since one node may have several entries. An entry that is silent, or of an IP family
 // that the node cannot use, may be the second address of a node that has answered. It may also be a node of its own, so it
 // counts as one. But a silent node with an entry in each family then counts twice, so a majority in both families will do.
-func (mem *Memory) mostBootstrap(has func(*heads.Row) bool) bool {
+func (mem *Memory) mostBootstrap(has func(*Row) bool) bool {
 	mostOf := func(sets []bootstrapHosts) bool {
 		all, answered := 0, 0
 		for _, hosts := range sets {
 			all += hosts.size()
 			for key := range hosts.keys() {
-				answered += local.One(key == mem.node.Self || mem.heads.Count(func(r *heads.Row) bool { return r.Peer.Key == key && has(r) }) > 0)
+				answered += local.One(key == mem.node.Self || mem.heads.Count(func(r *Row) bool { return r.Peer.Key == key && has(r) }) > 0)
 			}
 		}
 		return all == 0 || quorum.OverHalf(answered, all)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/env"
@@ -15,7 +14,7 @@ import (
 // of them, the jury, make sure that they still hear most of their contacts.
 
 // SeatJury picks the jury among some rows, or dismisses it if those are a majority. Sentries need no seat: each is asked, and one is enough.
-func (mem *Memory) SeatJury(has func(*heads.Row) bool) {
+func (mem *Memory) SeatJury(has func(*Row) bool) {
 	if mem.jury = nil; mem.node.Table.BehindSentries() {
 		return
 	}
@@ -30,37 +29,37 @@ func (mem *Memory) SeatJury(has func(*heads.Row) bool) {
 	}
 }
 
-func (mem *Memory) hasMajority(has func(*heads.Row) bool) bool {
+func (mem *Memory) hasMajority(has func(*Row) bool) bool {
 	return mem.hadMajority || mem.RemembersOthers() && mem.mostRemembered(has) || !mem.RemembersOthers() && mem.mostBootstrap(has)
 }
 
 // AwaitsJury reports whether a start is under way whose peers may yet turn out to be a minority.
 func (mem *Memory) AwaitsJury() bool {
-	return mem.node.Sync.Starting() && !mem.node.Table.BehindSentries() && !mem.hasMajority(func(r *heads.Row) bool { return r.Complete })
+	return mem.node.Sync.Starting() && !mem.node.Table.BehindSentries() && !mem.hasMajority(func(r *Row) bool { return r.Complete })
 }
 
 // Juror reports whether a row is in the jury of a start.
-func (mem *Memory) Juror(r *heads.Row) bool {
+func (mem *Memory) Juror(r *Row) bool {
 	return mem.node.Sync.Starting() && (mem.node.Table.BehindSentries() || slices.Contains(mem.jury, r))
 }
 
 // SureQuorum is Quorum for a node that must not take one side of a partition for the network. No outnumbered peer counts
 // as a ready one. None at all does if half of the jury are, since each sees only a sample. In doubt, none does until the jury is heard.
-func (mem *Memory) SureQuorum(has func(*heads.Row) bool, doubt bool) bool {
+func (mem *Memory) SureQuorum(has func(*Row) bool, doubt bool) bool {
 	if mem.hadMajority && mem.RemembersOthers() {
 		return mem.Quorum(has)
 	}
-	heard := local.Count(mem.jury, func(r *heads.Row) bool { return r.MadeSure })
-	against := local.Count(mem.jury, func(r *heads.Row) bool { return r.MadeSure && r.Outnumbered })
+	heard := local.Count(mem.jury, func(r *Row) bool { return r.MadeSure })
+	against := local.Count(mem.jury, func(r *Row) bool { return r.MadeSure && r.Outnumbered })
 	overruled := (against > 0 || doubt && len(mem.jury) > 0) && !quorum.OverHalf(heard-against, heard)
-	return mem.quorum(has, func(r *heads.Row) bool { return has(r) && !r.Outnumbered && !overruled })
+	return mem.quorum(has, func(r *Row) bool { return has(r) && !r.Outnumbered && !overruled })
 }
 
 // A partition can begin while a start waits for its last answers. So the start ends with a last call: the jury must
 // have heard most of their contacts since then. Jurors that cannot will fall silent or be outnumbered within FreshFor.
 
 // LastCallFor returns how lately a peer is asked to have heard most of its contacts, or zero. It allows for jitter on the way.
-func (mem *Memory) LastCallFor(r *heads.Row) time.Duration {
+func (mem *Memory) LastCallFor(r *Row) time.Duration {
 	if mem.lastCall == 0 || !mem.Juror(r) {
 		return 0
 	}
@@ -74,7 +73,7 @@ func (mem *Memory) LastCallBefore(at env.Time) bool { return mem.lastCall != 0 &
 func (mem *Memory) AwaitsLastCall() bool {
 	now := mem.node.Now()
 	mem.lastCall = cmp.Or(mem.lastCall, now)
-	var pending []*heads.Row
+	var pending []*Row
 	sure := 0
 	for _, r := range mem.heads.Rows() {
 		switch {

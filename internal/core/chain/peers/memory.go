@@ -110,28 +110,13 @@ func (mem *Memory) KnewSeveral() bool { return mem.several }
 // Full reports whether the memory has no room for another node.
 func (mem *Memory) Full() bool { return len(mem.others)+local.One(mem.self) == maxRemembered }
 
-// PeersChanged says that a peer may have arrived, or have turned out to be reachable.
-func (mem *Memory) PeersChanged() {
-	if !mem.node.Sync.Starting() && mem.hasNewcomer() {
-		mem.reviser.Within(local.ReviewSoon)
-	}
-}
-
-// hasNewcomer reports whether the memory has room, and lacks this node or a peer that belongs in it.
-func (mem *Memory) hasNewcomer() bool {
+// HasNewcomer reports whether the memory has room, and lacks this node or a peer that belongs in it.
+func (mem *Memory) HasNewcomer() bool {
 	if mem.Full() {
 		return false
 	}
 	lacks := func(p *peer.Peer) bool { return !slices.Contains(mem.others, store.Peer{Key: p.Key, Addr: p.Addr}) }
 	return !mem.self && mem.provenReachable() || slices.ContainsFunc(mem.memorable(), lacks)
-}
-
-// followPeers brings a running node's memory up to date, on disk too.
-func (mem *Memory) followPeers() {
-	if !mem.node.Sync.Starting() {
-		mem.Remember()
-		mem.upkeep.Run()
-	}
 }
 
 // around returns the contacts. In a network of one neighbourhood the table is about to take every reachable peer,
@@ -179,7 +164,7 @@ func (mem *Memory) Remember() {
 	now := mem.node.Now()
 	// The proof that the node is reachable may not come again, so it is written at once.
 	leftOut := !mem.self && mem.provenReachable()
-	if !leftOut && mem.self == mem.countsItself() && now-mem.revised < rememberEvery && !mem.hasNewcomer() {
+	if !leftOut && mem.self == mem.countsItself() && now-mem.revised < rememberEvery && !mem.HasNewcomer() {
 		return
 	}
 	mem.revised = now

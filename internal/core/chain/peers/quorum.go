@@ -1,15 +1,9 @@
-// Package peers says whether some peers stand for the network, by the nodes that this one remembers and its bootstrap list.
-//
-// Invariants:
-//   - A quorum depends on answers alone, never on time.
-//   - A start counts only the peers that are on disk, so a sleep is like a restart.
 package peers
 
 import (
 	"net/netip"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
@@ -25,17 +19,14 @@ import (
 // Invariant: a start ends only once the disk has them, and until the memory is full each newcomer is written at
 // once. A node that came back remembering few would take those few for the network.
 type Memory struct {
-	node      *local.Node
-	heads     *heads.Table
-	readiness Readiness
-	upkeep    Upkeep
+	node  *local.Node
+	heads *Table
 
 	others  []store.Peer // replaced, never changed
 	self    bool         // this node is one of them
 	several bool         // there have been two others or more in this run
 	seen    map[ident.Key]env.Time
 	revised env.Time
-	reviser *env.Timer
 	unsaved []store.Peer // what the store is to be given, or nil
 
 	contacts    map[ident.Key]*contact
@@ -48,7 +39,7 @@ type Memory struct {
 	unsure  bool
 	doubted env.Time
 	called  env.Time // when it last pinged them for a peer's last call
-	jury    []*heads.Row
+	jury    []*Row
 	// lastCall is when the present start was first about to end on a jury's word, or zero.
 	lastCall env.Time
 	// hadMajority says that most have answered in the present start. The memory grows before that ends.
@@ -59,27 +50,22 @@ type Memory struct {
 	bootstrap []BootstrapName
 }
 
-// New returns a Memory that is empty until Recall. file is the addresses of the peers file, and lost says that those are damaged.
-func New(node *local.Node, bootstrap []BootstrapName, file []netip.AddrPort, lost bool) *Memory {
-	mem := &Memory{node: node, contacts: map[ident.Key]*contact{}}
+// newMemory returns a Memory that is empty until Recall. file is the addresses of the peers file, and lost says that those are damaged.
+func newMemory(node *local.Node, heads *Table, bootstrap []BootstrapName, file []netip.AddrPort, lost bool) *Memory {
+	mem := &Memory{node: node, heads: heads, contacts: map[ident.Key]*contact{}}
 	mem.bootstrap, mem.file, mem.lost = bootstrap, file, lost
-	mem.seen, mem.reviser = map[ident.Key]env.Time{}, mem.node.Env.NewTimer(mem.followPeers)
+	mem.seen = map[ident.Key]env.Time{}
 	return mem
-}
-
-// Connect names the other parts. Call it once, before anything else.
-func (mem *Memory) Connect(heads *heads.Table, readiness Readiness, upkeep Upkeep) {
-	mem.heads, mem.readiness, mem.upkeep = heads, readiness, upkeep
 }
 
 // Quorum reports whether some rows stand for the network. It depends on answers alone, never on time.
 //
 // Ready peers serve a running network. The two majorities start a whole one, since they need no ready peer,
 // and the nodes that get ready by them then serve the rest.
-func (mem *Memory) Quorum(has func(*heads.Row) bool) bool { return mem.quorum(has, has) }
+func (mem *Memory) Quorum(has func(*Row) bool) bool { return mem.quorum(has, has) }
 
 // quorum is Quorum, in which only some of the rows may count as ready peers.
-func (mem *Memory) quorum(has, mayVouch func(*heads.Row) bool) bool {
+func (mem *Memory) quorum(has, mayVouch func(*Row) bool) bool {
 	switch {
 	case mem.node.Table.BehindSentries():
 		return mem.ReadySubnets(mayVouch) > 0
@@ -92,7 +78,7 @@ func (mem *Memory) quorum(has, mayVouch func(*heads.Row) bool) bool {
 	case mem.lost:
 		// It is no new node, and cannot tell what most of its peers would be. But nodes that are all in that state
 		// would wait for each other for good, so they stand in for ready peers once a new node would be ready.
-		standsIn := func(r *heads.Row) bool { return mayVouch(r) && (r.Ready || r.PeersLost) }
+		standsIn := func(r *Row) bool { return mayVouch(r) && (r.Ready || r.PeersLost) }
 		return mem.subnets(standsIn) >= mem.ReadyNeeded() && mem.mostBootstrap(has)
 	default:
 		return mem.heads.Count(has) > 0 && mem.mostBootstrap(has)
@@ -108,13 +94,13 @@ func (mem *Memory) ReadyNeeded() int {
 }
 
 // ReadySubnets is subnets for the ready peers among some rows.
-func (mem *Memory) ReadySubnets(has func(*heads.Row) bool) int {
-	return mem.subnets(func(r *heads.Row) bool { return r.Ready && has(r) })
+func (mem *Memory) ReadySubnets(has func(*Row) bool) int {
+	return mem.subnets(func(r *Row) bool { return r.Ready && has(r) })
 }
 
 // subnets counts the peers of some rows that the node chose, up to several. Those of one subnet count once.
 // A private peer does not count, since it is ready only by its sentries' word. It is known by its key, since its row outlasts its session.
-func (mem *Memory) subnets(has func(*heads.Row) bool) int {
+func (mem *Memory) subnets(has func(*Row) bool) int {
 	var subnets []session.Subnet
 	public := mem.inPublicNetwork()
 	var keys []ident.Key // a peer that has moved may have a row for each address
@@ -142,14 +128,14 @@ func (mem *Memory) inPublicNetwork() bool {
 	for _, name := range mem.bootstrap {
 		listed = append(listed, name.Others...)
 	}
-	return mem.heads.Count(func(r *heads.Row) bool { return public(r.Peer.Addr) }) > 0 ||
+	return mem.heads.Count(func(r *Row) bool { return public(r.Peer.Addr) }) > 0 ||
 		slices.ContainsFunc(mem.others, func(known store.Peer) bool { return public(known.Addr) && !mem.isSelf(known) }) ||
 		quorum.OverHalf(local.Count(listed, public), len(listed))
 }
 
 // mostRemembered reports whether the rows are over half of the nodes that this one remembers. A reachable
 // node is among those that others remember, so it counts itself: any two such majorities then meet.
-func (mem *Memory) mostRemembered(has func(*heads.Row) bool) bool {
+func (mem *Memory) mostRemembered(has func(*Row) bool) bool {
 	var peers []*peer.Peer
 	fromFile := !HasKey(mem.others[0]) // who is at those addresses may turn out after a row is made
 	for _, r := range mem.heads.Rows() {
@@ -177,16 +163,7 @@ func (mem *Memory) mostRemembered(has func(*heads.Row) bool) bool {
 func (mem *Memory) AwaitsUnlocated() bool {
 	unresolved := func(name BootstrapName) bool { return len(name.Own)+len(name.Others) == 0 }
 	unmet := func(known store.Peer) bool {
-		return HasKey(known) && mem.heads.Count(func(r *heads.Row) bool { return r.Peer.Key == known.Key }) == 0
+		return HasKey(known) && mem.heads.Count(func(r *Row) bool { return r.Peer.Key == known.Key }) == 0
 	}
 	return slices.ContainsFunc(mem.bootstrap, unresolved) || !mem.node.Table.BehindSentries() && slices.ContainsFunc(mem.others, unmet)
-}
-
-// Readiness is what this package needs of readiness.Tracker, which knows whether the node has caught up.
-type Readiness interface {
-}
-
-// Upkeep is what this package needs of upkeep.Keeper, which prunes the store and writes its small state.
-type Upkeep interface {
-	Run()
 }

@@ -3,7 +3,7 @@ package publish
 import (
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -70,7 +70,7 @@ func (ks *Keys) ageOfFirstPending(p *publisher) (oldest time.Duration) {
 }
 
 // Unconfirmed returns the places after which this node's own blocks must not be pruned, since it may have the only copies.
-func (ks *Keys) Unconfirmed(respondents heads.Respondents) (keep []store.Position) {
+func (ks *Keys) Unconfirmed(respondents peers.Respondents) (keep []store.Position) {
 	for _, p := range ks.keys {
 		if len(p.holds) > 0 {
 			keep = append(keep, store.Position{Producer: p.Key, Seq: p.holds[0].First - 1})

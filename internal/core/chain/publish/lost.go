@@ -3,10 +3,10 @@ package publish
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/readiness"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -86,7 +86,7 @@ func (ks *Keys) watchHole(p *publisher, l *logs.Log) {
 		ks.askAbout(h)
 	case !h.watchdog.Stalled(now):
 		h.state, h.waived = coming, false
-	case h.state == coming || h.state == lost && !h.waived && ks.heads.HolderOfHole(l) != nil:
+	case h.state == coming || h.state == lost && !h.waived && ks.wants.HolderOfHole(l) != nil:
 		h.state = stalled
 	}
 	if before == unoffered && h.state != unoffered {
@@ -107,14 +107,14 @@ func (ks *Keys) reviewHole(p *publisher, l *logs.Log) (asking bool) {
 		h.askedSince, h.answersFrom = since, ks.newQuestion()
 	}
 	allAsked, answered := ks.askForLost(p, max(since, h.answersFrom))
-	holder := ks.heads.HolderOfHole(l)
+	holder := ks.wants.HolderOfHole(l)
 	// A peer that the node did not choose cannot keep a block from being lost for long.
 	offered := ks.holeOffered(l) && now-since < local.AnswerWait
 	before := h.state
 	h.holder = ident.Key{}
 	switch {
 	case h.waived || answered && holder == nil && !offered:
-		h.state, h.unclaimed = lost, ks.heads.UnclaimedThrough(l)
+		h.state, h.unclaimed = lost, ks.wants.UnclaimedThrough(l)
 		h.damagedThrough = l.Top
 		ks.node.Env.Log.Error("a block of this node is lost, so no later one can be confirmed", "producer", p.Key, "seq", h.seq)
 	case holder != nil:
@@ -145,7 +145,7 @@ func (ks *Keys) newQuestion() env.Time {
 // answered or is silent, and whether the answers are enough to call a block lost.
 func (ks *Keys) askForLost(p *publisher, since env.Time) (allAsked, answered bool) {
 	allAsked = ks.records.AskAround(p.Key, since)
-	return allAsked, allAsked && !p.place.unfollowed && ks.memory.Quorum(func(r *heads.Row) bool { return r.AsOf >= since && !r.Blind })
+	return allAsked, allAsked && !p.place.unfollowed && ks.memory.Quorum(func(r *peers.Row) bool { return r.AsOf >= since && !r.Blind })
 }
 
 // reviewLostVersions ends the waits for pending blocks that the disk has lost and no peer has, where another version
@@ -180,7 +180,7 @@ func (ks *Keys) reviewLostVersions(p *publisher, l *logs.Log) (asking bool) {
 // holeOffered reports whether any peer offers the next block of a history, or the start of the history is being moved past it.
 func (ks *Keys) holeOffered(l *logs.Log) bool {
 	next := l.Through + 1
-	return ks.wants.Owes(l, next, next) || ks.holeWaitsHere(l) || ks.heads.HolderOfHole(l) != nil
+	return ks.wants.Owes(l, next, next) || ks.holeWaitsHere(l) || ks.wants.HolderOfHole(l) != nil
 }
 
 // holeWaitsHere reports whether the next block of a history waits for this node itself: for its disk,
@@ -188,7 +188,7 @@ func (ks *Keys) holeOffered(l *logs.Log) bool {
 func (ks *Keys) holeWaitsHere(l *logs.Log) bool {
 	wants, _ := ks.wants.Between(l, l.Through+1, l.Through+1)
 	return slices.ContainsFunc(wants, func(w *intake.Want) bool { return w.Whole() }) || ks.bases.MoveAgreed(l) ||
-		ks.limiter.LimitOf(l) != "" && slices.ContainsFunc(ks.heads.Claims(l), func(cl *heads.Claim) bool { return cl.Through > l.Through })
+		ks.limiter.LimitOf(l) != "" && slices.ContainsFunc(ks.heads.Claims(l), func(cl *peers.Claim) bool { return cl.Through > l.Through })
 }
 
 // WaiveHoles makes lost blocks of those that the node's keys lack and do not get. They do without the skipped ones

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -23,7 +23,7 @@ const (
 )
 
 // NoteKeyHead takes a peer's head for the sake of its producer, which may be that peer or this node.
-func (ks *Keys) NoteKeyHead(l *logs.Log, r *heads.Row, h wire.Head) {
+func (ks *Keys) NoteKeyHead(l *logs.Log, r *peers.Row, h wire.Head) {
 	// A producer asks only a few for receipts, and may have had enough from nodes that judge nothing.
 	if h.Signs || ks.node.Table.BehindSentries() {
 		ks.receipts.Object(r.Peer, l)

@@ -3,11 +3,11 @@ package publish
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -45,7 +45,7 @@ func (ks *Keys) ForgetPlaces() {
 
 // TakePlaces runs at the end of a start, which has asked everybody about the keys that were listed when it began.
 func (ks *Keys) TakePlaces(forced bool) {
-	blind := ks.node.Table.BehindSentries() && !ks.memory.Quorum(func(r *heads.Row) bool { return r.Complete && !r.Blind })
+	blind := ks.node.Table.BehindSentries() && !ks.memory.Quorum(func(r *peers.Row) bool { return r.Complete && !r.Blind })
 	for _, p := range ks.keys {
 		unasked := (p.place.unfollowed || blind && p.listed) && !forced
 		p.place = place{elsewhere: unasked, unfollowed: unasked}
@@ -130,7 +130,7 @@ func (ks *Keys) reviewNumber(p *publisher, l *logs.Log) {
 		return
 	}
 	answered, overdue := ks.records.AskAround(p.Key, at.askedAt) && !ks.heads.HasOpenClaim(l), now-at.askedAt >= local.AnswerWait
-	enough := !at.unfollowed || ks.memory.Quorum(func(r *heads.Row) bool { return r.AsOf >= at.askedAt && !r.Blind })
+	enough := !at.unfollowed || ks.memory.Quorum(func(r *peers.Row) bool { return r.AsOf >= at.askedAt && !r.Blind })
 	switch {
 	case enough && ks.catchesUp(p, l):
 		return

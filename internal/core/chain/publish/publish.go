@@ -8,7 +8,7 @@
 package publish
 
 import (
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/endings"
 	"github.com/larkcast/larkcast/internal/core/chain/history"
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
@@ -17,6 +17,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/readiness"
 	"github.com/larkcast/larkcast/internal/core/chain/replica"
+	"github.com/larkcast/larkcast/internal/core/chain/upkeep"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -33,14 +34,14 @@ type Keys struct {
 	limiter   *limits.Limiter
 	wants     *intake.Wants
 	saver     *intake.Saver
-	heads     *heads.Table
+	heads     *peers.Table
 	memory    *peers.Memory
 	bases     *history.Bases
-	endings   *history.Endings
+	endings   *endings.Endings
 	receipts  *replica.Receipts
 	records   *replica.Records
 	readiness *readiness.Tracker
-	upkeep    Upkeep
+	upkeep    *upkeep.Keeper
 
 	keys       []*publisher
 	waiting    []*publisher // those with drafts, by how long ago each last had a block saved
@@ -59,9 +60,10 @@ type Keys struct {
 }
 
 // New returns the Keys of some signers. Of two for one key the later counts.
-func New(node *local.Node, signers []signer.Signer, confirmed map[ident.Key]store.Position) *Keys {
-	ks := &Keys{node: node}
+func New(node *local.Node, logs *logs.Set, limiter *limits.Limiter, heads *peers.Table, memory *peers.Memory, endings *endings.Endings, wants *intake.Wants, saver *intake.Saver, upkeep *upkeep.Keeper, bases *history.Bases, records *replica.Records, readiness *readiness.Tracker, receipts *replica.Receipts, signers []signer.Signer, confirmed map[ident.Key]store.Position) *Keys {
+	ks := &Keys{node: node, logs: logs, limiter: limiter, heads: heads, memory: memory, endings: endings, wants: wants, saver: saver, upkeep: upkeep, bases: bases, records: records, readiness: readiness, receipts: receipts}
 	ks.confirmedEarlier = confirmed
+	node.Bulk.Window.Opened = ks.opened
 	ks.retry, ks.resume = ks.node.Env.NewTimer(ks.retryConfirms), ks.node.Env.NewTimer(ks.publishNext)
 	for _, s := range signers {
 		if p := ks.publisher(s.Key); p != nil {
@@ -76,18 +78,6 @@ func New(node *local.Node, signers []signer.Signer, confirmed map[ident.Key]stor
 		}
 	}
 	return ks
-}
-
-// Connect names the other parts. Call it once, before anything else.
-func (ks *Keys) Connect(
-	logs *logs.Set, limiter *limits.Limiter, wants *intake.Wants, saver *intake.Saver, heads *heads.Table,
-	memory *peers.Memory, bases *history.Bases, endings *history.Endings, receipts *replica.Receipts, records *replica.Records,
-	readiness *readiness.Tracker, upkeep Upkeep,
-) {
-	ks.logs, ks.limiter, ks.wants, ks.saver, ks.heads = logs, limiter, wants, saver, heads
-	ks.memory, ks.bases, ks.endings, ks.receipts, ks.records = memory, bases, endings, receipts, records
-	ks.readiness, ks.upkeep = readiness, upkeep
-	ks.node.Bulk.Window.Opened = ks.opened
 }
 
 // publisher is one signing key.
@@ -136,9 +126,4 @@ func (ks *Keys) publisher(key ident.Key) *publisher {
 		}
 	}
 	return nil
-}
-
-// Upkeep is what this package needs of upkeep.Keeper, which prunes the store and writes its small state.
-type Upkeep interface {
-	NoteDamage()
 }

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -14,17 +14,17 @@ import (
 // stranded, however new it is: a late replacement, or one that a restored node signed before its peers had called.
 
 // peerBases has where a key's history begins at the peers in the table whose heads have differed from this node's.
-type peerBases map[*heads.Row]uint64
+type peerBases map[*peers.Row]uint64
 
-func (b peerBases) note(r *heads.Row, base uint64) {
+func (b peerBases) note(r *peers.Row, base uint64) {
 	if _, known := b[r]; !known {
-		maps.DeleteFunc(b, func(r *heads.Row, _ uint64) bool { return r.State == heads.Dropped })
+		maps.DeleteFunc(b, func(r *peers.Row, _ uint64) bool { return r.State == peers.Dropped })
 	}
 	b[r] = max(b[r], base) // a head's falls while its node holds expired blocks for a stream, which it does not vouch for
 }
 
 // reachedBy returns the highest number that the bases of so many respondents reach.
-func (b peerBases) reachedBy(count int, respondents heads.Respondents) uint64 {
+func (b peerBases) reachedBy(count int, respondents peers.Respondents) uint64 {
 	var bases []uint64
 	for r, base := range b {
 		if respondents.Has(r) {

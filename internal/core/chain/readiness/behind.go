@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -55,13 +56,13 @@ func (tr *Tracker) oneOfSeveral(producer ident.Key) bool {
 // datagram could make the node ready for a moment.
 func (tr *Tracker) keepsUp() bool {
 	now := tr.node.Now()
-	all, _ := tr.heads.Lags(quorum.OverHalf, (*heads.Row).HasSay, tr.heads.MayBeOverdue)
-	current, _ := tr.heads.Lags(quorum.OverHalf, func(r *heads.Row) bool { return r.Answers(now) }, tr.heads.MayBeOverdue)
+	all, _ := tr.pursuer.Lags(quorum.OverHalf, (*peers.Row).HasSay, tr.pursuer.MayBeOverdue)
+	current, _ := tr.pursuer.Lags(quorum.OverHalf, func(r *peers.Row) bool { return r.Answers(now) }, tr.pursuer.MayBeOverdue)
 	return !tr.disabling(all) && !tr.disabling(current)
 }
 
 // provenBehind reports whether the current answers show that the node is behind. The operator's word does not change that.
-func (tr *Tracker) provenBehind() bool { return tr.disabling(tr.heads.CurrentLags()) }
+func (tr *Tracker) provenBehind() bool { return tr.disabling(tr.pursuer.CurrentLags()) }
 
 // Trails reports whether the peers' heads show that a running node is too far behind to be ready. It says so before
 // it acts on that, since those who ask take their own PollTime.
@@ -77,7 +78,7 @@ func (tr *Tracker) narrowlyClear() bool {
 	if trailed == 0 || tr.node.Now()-trailed >= local.LateAfter {
 		return false
 	}
-	likely, _ := tr.heads.Lags(quorum.OverAThird, (*heads.Row).HasSay, tr.heads.MayBeOverdue)
+	likely, _ := tr.pursuer.Lags(quorum.OverAThird, (*peers.Row).HasSay, tr.pursuer.MayBeOverdue)
 	return tr.disabling(likely)
 }
 
@@ -120,10 +121,13 @@ func (tr *Tracker) likelyBehind(share quorum.Share) bool {
 	}
 	var likely []heads.Lag
 	if tr.suspected != env.Never {
-		ahead := func(l *logs.Log, cl *heads.Claim) bool { return cl.Through > l.Through || tr.heads.Overdue(l, cl) }
-		likely, _ = tr.heads.Lags(share, (*heads.Row).HasSay, ahead)
+		ahead := func(l *logs.Log, cl *peers.Claim) bool { return cl.Through > l.Through || tr.pursuer.Overdue(l, cl) }
+		likely, _ = tr.pursuer.Lags(share, (*peers.Row).HasSay, ahead)
 	}
-	return tr.disabling(append(likely, tr.heads.LikelyUnlisted(share)...))
+	for _, key := range tr.heads.LikelyUnlisted(share) {
+		likely = append(likely, heads.Lag{Producer: key})
+	}
+	return tr.disabling(likely)
 }
 
 // lacksOldBlock reports whether a block on offer is old enough for peers to have held it for SettleTime. That of
@@ -163,7 +167,7 @@ func (tr *Tracker) starves() bool {
 //
 // Invariant: only an answer clears a suspicion. It outlasts any silence, so the first answers after one settle it at once.
 func (tr *Tracker) reviewSuspicion(answered bool) bool {
-	if _, accused := tr.heads.Lags(quorum.OverHalf, (*heads.Row).HasSay, tr.heads.Overdue); accused {
+	if _, accused := tr.pursuer.Lags(quorum.OverHalf, (*peers.Row).HasSay, tr.pursuer.Overdue); accused {
 		tr.suspected = min(tr.suspected, tr.node.Now())
 	} else if tr.suspected != env.Never && answered && tr.keepsUp() {
 		tr.suspected = env.Never
@@ -177,9 +181,9 @@ func (tr *Tracker) lapsed() bool { return tr.phase() > local.Ready }
 // reviewLapse makes a running node unready while it is behind or cannot save, and ready again afterwards.
 func (tr *Tracker) reviewLapse() {
 	now := tr.node.Now()
-	answered := tr.heads.Count(func(r *heads.Row) bool { return r.Answers(now) }) > 0
+	answered := tr.heads.Count(func(r *peers.Row) bool { return r.Answers(now) }) > 0
 	suspected := tr.reviewSuspicion(answered)
-	tr.trails = suspected && tr.disabling(tr.heads.OwnLags())
+	tr.trails = suspected && tr.disabling(tr.pursuer.OwnLags())
 	if suspected || tr.lapsed() || tr.lacksOldBlock() {
 		tr.Alarm()
 	}
@@ -198,7 +202,7 @@ func (tr *Tracker) reviewLapse() {
 		event = local.FellBehind
 	case !answered && tr.disabling(tr.lagsByAge(local.SettleTime+local.PollTime)): // no poll has ended in time, so the age decides
 		event = local.FellBehind
-	case !answered && suspected && now-tr.suspected >= local.PollTime && tr.disabling(tr.heads.UnlistedLags()): // those have no age
+	case !answered && suspected && now-tr.suspected >= local.PollTime && tr.disabling(tr.pursuer.UnlistedLags()): // those have no age
 		event = local.FellBehind
 	}
 	if next, _ := tr.phase().Next(event); next != local.Ready {
@@ -212,7 +216,7 @@ func (tr *Tracker) reviewLapse() {
 // listsUnanswered reports whether the lists have just changed, and no peer has answered since. Earlier answers show no lag on a key that came or went.
 func (tr *Tracker) listsUnanswered() bool {
 	now := tr.node.Now()
-	return tr.listed != 0 && now-tr.listed < local.FreshFor && tr.heads.Count(func(r *heads.Row) bool { return r.Answers(now) && r.AsOf >= tr.listed }) == 0
+	return tr.listed != 0 && now-tr.listed < local.FreshFor && tr.heads.Count(func(r *peers.Row) bool { return r.Answers(now) && r.AsOf >= tr.listed }) == 0
 }
 
 // RecallActivity notes when the latest block of a new log was published.

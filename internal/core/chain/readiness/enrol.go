@@ -5,13 +5,13 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 )
 
 // NoteFirstAnswer has a start wait for what a peer names. What it said in an earlier session no longer stands.
-func (tr *Tracker) NoteFirstAnswer(first *heads.Row) {
+func (tr *Tracker) NoteFirstAnswer(first *peers.Row) {
 	s := tr.start
 	if s == nil {
 		return
@@ -21,22 +21,27 @@ func (tr *Tracker) NoteFirstAnswer(first *heads.Row) {
 	if enrolledLate {
 		return
 	}
-	tr.heads.Drop(func(r *heads.Row) bool {
+	tr.heads.Drop(func(r *peers.Row) bool {
 		return r != first && (r.Peer.Key == first.Peer.Key || r.Peer.Gone && r.Peer.Addr == first.Peer.Addr)
 	})
 }
 
-// KeepGone keeps the row of a peer whose session has ended during a start, since its answer still stands.
-// The peer is dialed again if the start needs more of it.
-func (tr *Tracker) KeepGone(r *heads.Row) {
+// KeepGone keeps the rows of the peers whose sessions have ended during a start, since their answers still stand.
+// Such a peer is dialed again if the start needs more of it.
+func (tr *Tracker) KeepGone() {
 	s := tr.start
-	if s.recalled[r] {
+	if s == nil {
 		return
 	}
-	r.GiveUp(tr.node.Now())
-	if !tr.counts(r) {
-		s.recalled[r] = true
-		tr.node.Table.Recall(r.Peer)
+	for _, r := range tr.heads.Rows() {
+		if !r.Peer.Gone || s.recalled[r] {
+			continue
+		}
+		r.GiveUp(tr.node.Now())
+		if !tr.counts(r) {
+			s.recalled[r] = true
+			tr.node.Table.Recall(r.Peer)
+		}
 	}
 }
 
@@ -44,12 +49,12 @@ func (tr *Tracker) KeepGone(r *heads.Row) {
 // those that do not, and the jury. One that took long is repeated that much less often, to leave room for catching up.
 func (tr *Tracker) pollAgain() {
 	now := tr.node.Now()
-	due := slices.DeleteFunc(slices.Clone(tr.heads.Rows()), func(r *heads.Row) bool {
-		resting := r.State == heads.Answered && now-r.Heard < 2*(r.Heard-r.Asked)
+	due := slices.DeleteFunc(slices.Clone(tr.heads.Rows()), func(r *peers.Row) bool {
+		resting := r.State == peers.Answered && now-r.Heard < 2*(r.Heard-r.Asked)
 		needless := !r.Chosen && tr.counts(r)
-		return r.Peer.Gone || r.State == heads.Unasked || r.State == heads.Asking || resting || needless
+		return r.Peer.Gone || r.State == peers.Unasked || r.State == peers.Asking || resting || needless
 	})
-	slices.SortStableFunc(due, func(a, b *heads.Row) int { return cmp.Compare(a.Asked, b.Asked) })
+	slices.SortStableFunc(due, func(a, b *peers.Row) int { return cmp.Compare(a.Asked, b.Asked) })
 	var asked [2]int
 	for _, r := range due {
 		if kind := local.One(tr.counts(r)); asked[kind] < 2*local.Panel || tr.memory.Juror(r) {
@@ -63,7 +68,7 @@ func (tr *Tracker) pollAgain() {
 func (tr *Tracker) enrol() (allKnown bool) {
 	chosen := slices.Concat(tr.node.Contacts(), tr.node.Table.Private(), tr.node.CallTrusted())
 	if tr.node.Table.BehindSentries() && len(tr.node.Contacts()) > 0 {
-		tr.heads.AskThroughSentries()
+		tr.pursuer.AskThroughSentries()
 	}
 	if tr.sync.WaitOver(tr.node.Now()) {
 		tr.enrolLatecomers(chosen)
@@ -96,12 +101,12 @@ func (tr *Tracker) enrol() (allKnown bool) {
 // enrolLatecomers gives a row to those of some peers that have none. Catching up can outlast every earlier session,
 // and the node must still know at the end whether it is behind. Once it has caught up, each new row could prolong
 // the start, so it makes one only if no peer has a say.
-func (tr *Tracker) enrolLatecomers(peers []*peer.Peer) {
+func (tr *Tracker) enrolLatecomers(chosen []*peer.Peer) {
 	catchingUp := tr.phase() < local.Finishing
-	if !catchingUp && tr.heads.Count((*heads.Row).HasSay) > 0 {
+	if !catchingUp && tr.heads.Count((*peers.Row).HasSay) > 0 {
 		return
 	}
-	for _, p := range peers {
+	for _, p := range chosen {
 		if !p.Gone && tr.heads.Find(p) == nil {
 			if r := tr.heads.Choose(p); catchingUp {
 				tr.start.latecomers[r] = enrolled
@@ -138,19 +143,19 @@ func (tr *Tracker) NoteCaller(p *peer.Peer) {
 func (tr *Tracker) askEnrolled() {
 	s := tr.start
 	insist := (tr.phase() >= local.Waiting || s.early.quorum != nil && tr.saver.Withholds()) && !tr.sync.WaitOver(tr.node.Now())
-	var due []*heads.Row
+	var due []*peers.Row
 	for _, r := range tr.heads.Rows() {
-		again := insist && r.State == heads.Silent && !r.Complete
+		again := insist && r.State == peers.Silent && !r.Complete
 		switch {
-		case r.Peer.Gone || r.State != heads.Unasked && !again:
+		case r.Peer.Gone || r.State != peers.Unasked && !again:
 		case tr.heads.Trusted(r):
 			tr.heads.Ask(r.Peer, false)
 		default:
 			due = append(due, r)
 		}
 	}
-	rank := func(r *heads.Row) int { return cmp.Or(local.One(!r.Chosen)*2, local.One(r.Peer.Suspect())) }
-	slices.SortStableFunc(due, func(a, b *heads.Row) int { return cmp.Compare(rank(a), rank(b)) })
+	rank := func(r *peers.Row) int { return cmp.Or(local.One(!r.Chosen)*2, local.One(r.Peer.Suspect())) }
+	slices.SortStableFunc(due, func(a, b *peers.Row) int { return cmp.Compare(rank(a), rank(b)) })
 	for _, r := range due[:max(0, min(len(due), tr.roomToAsk()))] {
 		tr.heads.Ask(r.Peer, false)
 	}
@@ -160,18 +165,18 @@ func (tr *Tracker) askEnrolled() {
 // sends many heads, so the node first catches up with a few. The others then have little to say.
 func (tr *Tracker) roomToAsk() int {
 	s := tr.start
-	anyComplete := tr.heads.Count(func(r *heads.Row) bool { return r.Complete }) > 0
-	anyHeard := tr.heads.Count(func(r *heads.Row) bool { return r.Heard >= 0 }) > 0
+	anyComplete := tr.heads.Count(func(r *peers.Row) bool { return r.Complete }) > 0
+	anyHeard := tr.heads.Count(func(r *peers.Row) bool { return r.Heard >= 0 }) > 0
 	switch {
 	case tr.heads.Crowded() && s.watchdog.Stalled(tr.node.Now()):
 		// Claims that nobody serves never make room. True ones end the stall, so the table takes only a panel of those.
-		return local.Panel - tr.heads.Count(func(r *heads.Row) bool { return r.State == heads.Asking && !r.Complete && r.Chosen })
+		return local.Panel - tr.heads.Count(func(r *peers.Row) bool { return r.State == peers.Asking && !r.Complete && r.Chosen })
 	case tr.heads.Crowded():
 		return 0
 	case tr.phase() >= local.Waiting || s.watchdog.Stalled(tr.node.Now()):
 		return len(tr.heads.Rows())
 	case s.open > manyClaims || anyHeard && !anyComplete:
-		return local.Panel - tr.heads.Count(func(r *heads.Row) bool { return r.State == heads.Asking || r.State == heads.Answered })
+		return local.Panel - tr.heads.Count(func(r *peers.Row) bool { return r.State == peers.Asking || r.State == peers.Answered })
 	case !anyComplete:
 		return local.Panel
 	}
@@ -179,4 +184,4 @@ func (tr *Tracker) roomToAsk() int {
 }
 
 // counts reports whether a row counts towards the quorum of the start.
-func (tr *Tracker) counts(r *heads.Row) bool { return r.Complete && !tr.start.unmet[r] }
+func (tr *Tracker) counts(r *peers.Row) bool { return r.Complete && !tr.start.unmet[r] }

@@ -8,6 +8,7 @@
 package readiness
 
 import (
+	"github.com/larkcast/larkcast/internal/core/chain/endings"
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/history"
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
@@ -15,6 +16,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/replica"
+	"github.com/larkcast/larkcast/internal/core/chain/upkeep"
 	"github.com/larkcast/larkcast/internal/env"
 )
 
@@ -25,13 +27,14 @@ type Tracker struct {
 	limiter *limits.Limiter
 	wants   *intake.Wants
 	saver   *intake.Saver
-	heads   *heads.Table
+	heads   *peers.Table
 	memory  *peers.Memory
 	bases   *history.Bases
-	endings *history.Endings
+	endings *endings.Endings
 	records *replica.Records
-	keys    Keys
-	upkeep  Upkeep
+	upkeep  *upkeep.Keeper
+	pursuer *heads.Pursuer
+	keys    Places
 
 	start *start // nil while the node is running
 	// trails is what Trails reports, as of the last review.
@@ -47,29 +50,17 @@ type Tracker struct {
 }
 
 // New returns a Tracker. Call BeginStart before any event.
-func New(node *local.Node) *Tracker { return &Tracker{node: node, sync: &node.Sync} }
+func New(node *local.Node, limiter *limits.Limiter, heads *peers.Table, memory *peers.Memory, endings *endings.Endings, wants *intake.Wants, saver *intake.Saver, upkeep *upkeep.Keeper, bases *history.Bases, pursuer *heads.Pursuer, records *replica.Records, keys Places) *Tracker {
+	return &Tracker{node: node, limiter: limiter, heads: heads, memory: memory, endings: endings, wants: wants, saver: saver, upkeep: upkeep, bases: bases, pursuer: pursuer, records: records, keys: keys, sync: &node.Sync}
+}
 
 func (tr *Tracker) phase() local.Phase { return tr.sync.Phase() }
 
-// Connect names the other parts. Call it once, before anything else.
-func (tr *Tracker) Connect(
-	limiter *limits.Limiter, wants *intake.Wants, saver *intake.Saver, heads *heads.Table, memory *peers.Memory,
-	bases *history.Bases, endings *history.Endings, records *replica.Records, keys Keys, upkeep Upkeep,
-) {
-	tr.limiter, tr.wants, tr.saver, tr.heads, tr.memory = limiter, wants, saver, heads, memory
-	tr.bases, tr.endings, tr.records, tr.keys, tr.upkeep = bases, endings, records, keys, upkeep
-}
-
-// Keys is what this package needs of publish.Keys, the keys that sign here.
-type Keys interface {
+// Places is where each key that signs here stands in its own history. Only a start can tell.
+type Places interface {
+	// ForgetPlaces is called when a start begins, and TakePlaces when it ends.
 	ForgetPlaces()
-	HoleWatchdogs() (all []*Watchdog)
 	TakePlaces(forced bool)
-	WaiveHoles()
-}
-
-// Upkeep is what this package needs of upkeep.Keeper, which prunes the store and writes its small state.
-type Upkeep interface {
-	Failing() bool
-	Run()
+	// HoleWatchdogs returns those of the blocks that the keys lack.
+	HoleWatchdogs() []*Watchdog
 }

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 )
@@ -68,7 +68,7 @@ func (tr *Tracker) Why() Reason {
 
 // startCause returns why the start began. Being cut off is over once a peer other than a private one answers.
 func (tr *Tracker) startCause() Reason {
-	answers := func(r *heads.Row) bool {
+	answers := func(r *peers.Row) bool {
 		return r.Fresh(tr.node.Now()) && !slices.Contains(tr.node.PrivatePeers, r.Peer.Key)
 	}
 	cause := tr.start.cause
@@ -130,7 +130,7 @@ func (tr *Tracker) noteTouch() {
 		tr.inTouch = contacts[i].Heard
 		return
 	}
-	if i := slices.IndexFunc(tr.heads.Rows(), func(r *heads.Row) bool { return lately(r.Peer) }); i >= 0 && tr.sync.Starting() {
+	if i := slices.IndexFunc(tr.heads.Rows(), func(r *peers.Row) bool { return lately(r.Peer) }); i >= 0 && tr.sync.Starting() {
 		tr.inTouch = tr.heads.Rows()[i].Peer.Heard
 	}
 }
@@ -156,10 +156,8 @@ func (tr *Tracker) Review() {
 }
 
 // ForceReady is the operator's word that no further peer is to be waited for. The node gets ready as soon
-// as its store allows, and stays so until it has a new cause not to be. A block that its keys lack and do not get is lost then.
+// as its store allows, and stays so until it has a new cause not to be. Call NoticeSleep first.
 func (tr *Tracker) ForceReady() {
-	tr.NoticeSleep()
-	tr.keys.WaiveHoles()
 	tr.memory.WaiveSilent()
 	if tr.start != nil {
 		tr.start.forced = true

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -70,13 +70,13 @@ type start struct {
 	advanced env.Time
 	spared   sparing
 
-	unmet      map[*heads.Row]bool // the rows that have named something which the node has yet to save
-	recalled   map[*heads.Row]bool // those whose sessions have ended, and whose peers are being dialed again
-	latecomers map[*heads.Row]lateness
+	unmet      map[*peers.Row]bool // the rows that have named something which the node has yet to save
+	recalled   map[*peers.Row]bool // those whose sessions have ended, and whose peers are being dialed again
+	latecomers map[*peers.Row]lateness
 	expected   map[ident.Key]bool // the trusted nodes whose relayed answers have had their wait for service
 	// settled is the rows that have counted since the wait for answers ended. What they name later holds the start only until
 	// its headers show its age, and in the phase Finishing not at all. Nodes that start together would else chase each other's heads for as long as blocks overlap.
-	settled map[*heads.Row]bool
+	settled map[*peers.Row]bool
 }
 
 // sparing is the one producer that a start does not wait for, if log is set.
@@ -97,9 +97,9 @@ const (
 
 // forgetDropped forgets the rows that have left the table.
 func (s *start) forgetDropped() {
-	maps.DeleteFunc(s.recalled, func(r *heads.Row, _ bool) bool { return r.State == heads.Dropped })
-	maps.DeleteFunc(s.settled, func(r *heads.Row, _ bool) bool { return r.State == heads.Dropped })
-	maps.DeleteFunc(s.latecomers, func(r *heads.Row, _ lateness) bool { return r.State == heads.Dropped })
+	maps.DeleteFunc(s.recalled, func(r *peers.Row, _ bool) bool { return r.State == peers.Dropped })
+	maps.DeleteFunc(s.settled, func(r *peers.Row, _ bool) bool { return r.State == peers.Dropped })
+	maps.DeleteFunc(s.latecomers, func(r *peers.Row, _ lateness) bool { return r.State == peers.Dropped })
 }
 
 // BeginStart makes the node unready, forgets what peers have said, and has them all asked.
@@ -114,12 +114,12 @@ func (tr *Tracker) BeginStart(cause Reason) {
 		resumes: brief && (tr.start == nil || tr.start.resumes),
 		cause:   cause, since: now, advanced: now, interrupted: tr.start != nil, keptStore: tr.node.Store.Begun(),
 		named: map[*logs.Log]uint64{}, fetched: map[*logs.Log]int64{},
-		unmet: map[*heads.Row]bool{}, recalled: map[*heads.Row]bool{}, latecomers: map[*heads.Row]lateness{},
-		settled: map[*heads.Row]bool{}, expected: map[ident.Key]bool{},
+		unmet: map[*peers.Row]bool{}, recalled: map[*peers.Row]bool{}, latecomers: map[*peers.Row]lateness{},
+		settled: map[*peers.Row]bool{}, expected: map[ident.Key]bool{},
 	}
 	tr.start.watchdog.Expect(now)
-	tr.heads.Drop(func(*heads.Row) bool { return true })
-	tr.heads.DropRelayed()
+	tr.heads.Drop(func(*peers.Row) bool { return true })
+	tr.pursuer.DropRelayed()
 	tr.keys.ForgetPlaces()
 	tr.memory.Recall()
 	tr.node.Table.ResetRollCall() // who was present before a sleep has to be found again
@@ -130,7 +130,7 @@ func (tr *Tracker) BeginStart(cause Reason) {
 
 // givesUpOn reports whether a peer has been called in vain for ServiceWindow: since its session ended, or since the quorum
 // formed. What it has named cannot come from it, however long other blocks keep coming. It is waited for again if it returns.
-func (tr *Tracker) givesUpOn(r *heads.Row, now env.Time) bool {
+func (tr *Tracker) givesUpOn(r *peers.Row, now env.Time) bool {
 	recalledInVain := tr.start.recalled[r] && now-r.GaveUp >= local.ServiceWindow
 	unheardSince := max(r.Began, r.Peer.Heard, tr.sync.Reached(local.Waiting))
 	return recalledInVain || r.FoundSilent() && now-unheardSince >= local.ServiceWindow
@@ -183,7 +183,7 @@ func (tr *Tracker) reviewStart() {
 		s.lateWatchdog.Reset(now)
 	}
 	nobodyMissing := allKnown && !s.interrupted && !tr.awaitsCallers() && !tr.memory.AwaitsUnlocated() && tr.trustedHaveAnswered()
-	allAnswered := nobodyMissing && tr.heads.Count(func(r *heads.Row) bool { return !r.Complete }) == 0
+	allAnswered := nobodyMissing && tr.heads.Count(func(r *peers.Row) bool { return !r.Complete }) == 0
 	// A node that is behind may be ready a moment later, so it goes on asking newcomers.
 	heardEnough := tr.phase() >= local.Waiting && allAnswered && tr.keepsUp() || tr.sync.WaitOver(now)
 	if !heardEnough || tr.wants.AwaitsHeaders() || tr.endings.AwaitsEnds() {
@@ -224,13 +224,13 @@ func (tr *Tracker) restsOnOthers() bool {
 
 // deserted reports whether such a start has no ready peer left to ask. It waits for one as long as a running node would.
 func (tr *Tracker) deserted() bool {
-	return tr.restsOnOthers() && tr.hasSeveralPeers() && tr.heads.Count((*heads.Row).Vouches) == 0
+	return tr.restsOnOthers() && tr.hasSeveralPeers() && tr.heads.Count((*peers.Row).Vouches) == 0
 }
 
-func complete(r *heads.Row) bool { return r.Complete }
+func complete(r *peers.Row) bool { return r.Complete }
 
 // quorum reports whether some rows are enough for the start. Most of the listed nodes are no minority, so they need no jury.
-func (tr *Tracker) quorum(has func(*heads.Row) bool) bool {
+func (tr *Tracker) quorum(has func(*peers.Row) bool) bool {
 	switch {
 	case tr.heads.MostListed(has):
 		return true
@@ -260,7 +260,7 @@ func (tr *Tracker) awaitsCallers() bool {
 
 // expectNamed has a start wait for what a peer's first answer names. Those that come after the wait for answers share
 // one further wait, and after that only a chosen peer gets its own. Strangers could otherwise take turns without end.
-func (tr *Tracker) expectNamed(first *heads.Row, now env.Time) {
+func (tr *Tracker) expectNamed(first *peers.Row, now env.Time) {
 	switch s := tr.start; {
 	case first.ClaimCount == 0:
 	case s.latecomers[first] == 0 && (!tr.sync.WaitOver(now) || first.Chosen):
@@ -284,7 +284,7 @@ func (tr *Tracker) formQuorum() {
 }
 
 // callOthers calls the peers that the node remembers, and those that some of a quorum miss.
-func (tr *Tracker) callOthers(inQuorum func(*heads.Row) bool) {
+func (tr *Tracker) callOthers(inQuorum func(*peers.Row) bool) {
 	tr.node.Table.CallRoll(tr.memory.Addresses())
 	// A key's last blocks may be known only to nodes that these peers have lost touch with.
 	if len(tr.node.ListedKeys()) > 0 {
@@ -307,10 +307,10 @@ func (tr *Tracker) reviewInformed() {
 		tr.sync.Advance(local.QuorumAnswered)
 	}
 	if tr.phase() == local.Sampling {
-		allTried := tr.node.Table.Joined() && tr.heads.Count((*heads.Row).Untried) == 0
-		if allTried || tr.heads.Count((*heads.Row).Vouches) >= local.Panel || tr.sync.LongAnswered() {
+		allTried := tr.node.Table.Joined() && tr.heads.Count((*peers.Row).Untried) == 0
+		if allTried || tr.heads.Count((*peers.Row).Vouches) >= local.Panel || tr.sync.LongAnswered() {
 			tr.sync.Advance(local.EnoughHeard)
-			tr.heads.ReviewClaims() // some questions have waited for this
+			tr.pursuer.ReviewClaims() // some questions have waited for this
 		}
 	}
 	trustedHeard := tr.heads.AllAnswered(tr.node.DialedTrusted()) || tr.sync.LongAnswered()
@@ -338,7 +338,7 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 				s.named[l] = max(s.named[l], cl.Top)
 			}
 			switch {
-			case cl.Row.State == heads.Dropped || s.latecomers[cl.Row] != 0 || tr.overLimit(l, cl):
+			case cl.Row.State == peers.Dropped || s.latecomers[cl.Row] != 0 || tr.overLimit(l, cl):
 			case s.settled[cl.Row] && tr.phase() == local.Finishing:
 			case l == s.spared.log && (!s.spared.deferred || tr.onlyDeferred(l, cl)):
 			case cl.Open && !s.settled[cl.Row]:
@@ -347,7 +347,7 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 				limited := tr.limiter.Refusing(l, limits.OverShare) || own && tr.limiter.Refusing(l, limits.OverRate)
 				waitsForRoom = waitsForRoom || limited || cl.Judging || tr.bases.Withholds(l, cl) || tr.bases.Vetoed(l)
 			default:
-				waits = waits || !greedy && !tr.givesUpOn(cl.Row, tr.node.Now()) && tr.heads.UnlistedNews(l, cl)
+				waits = waits || !greedy && !tr.givesUpOn(cl.Row, tr.node.Now()) && tr.pursuer.UnlistedNews(l, cl)
 			}
 		}
 	}
@@ -394,10 +394,10 @@ func (tr *Tracker) toSpare() (spared sparing) {
 		if !tr.oneOfSeveral(l.Key) {
 			continue
 		}
-		if !tr.node.Signs(l.Key) && tr.longBacklog(l) && slices.ContainsFunc(tr.heads.Claims(l), func(cl *heads.Claim) bool { return !tr.overLimit(l, cl) }) {
+		if !tr.node.Signs(l.Key) && tr.longBacklog(l) && slices.ContainsFunc(tr.heads.Claims(l), func(cl *peers.Claim) bool { return !tr.overLimit(l, cl) }) {
 			return sparing{log: l}
 		}
-		if held := local.Count(tr.heads.Claims(l), func(cl *heads.Claim) bool { return tr.onlyDeferred(l, cl) }); held > most {
+		if held := local.Count(tr.heads.Claims(l), func(cl *peers.Claim) bool { return tr.onlyDeferred(l, cl) }); held > most {
 			spared, most = sparing{log: l, deferred: true}, held
 		}
 	}
@@ -437,14 +437,14 @@ func (tr *Tracker) mayBeConfirmed(l *logs.Log) bool {
 }
 
 // overLimit reports whether a producer's limits keep out what a claim names.
-func (tr *Tracker) overLimit(l *logs.Log, cl *heads.Claim) bool {
+func (tr *Tracker) overLimit(l *logs.Log, cl *peers.Claim) bool {
 	return tr.limiter.Greedy(l) && (tr.limiter.LimitOf(l) == limits.OverShare || cl.OverLimit)
 }
 
 // onlyDeferred reports whether a claim waits only for an application that has taken none of the missed blocks for ServiceWindow.
-func (tr *Tracker) onlyDeferred(l *logs.Log, cl *heads.Claim) bool {
+func (tr *Tracker) onlyDeferred(l *logs.Log, cl *peers.Claim) bool {
 	since := tr.node.Now() - local.ServiceWindow
-	return tr.start.advanced <= since && tr.heads.OnlyDeferred(l, cl, since)
+	return tr.start.advanced <= since && tr.pursuer.OnlyDeferred(l, cl, since)
 }
 
 // spares reports whether the start does without a block for its producer's sake.
@@ -487,7 +487,7 @@ func (tr *Tracker) awaitsPushes() bool {
 // awaitsLists reports whether an answer has named blocks whose headers have not had ServiceWindow to come.
 func (tr *Tracker) awaitsLists() bool {
 	return slices.ContainsFunc(tr.heads.Claimed(), func(l *logs.Log) bool {
-		awaited := func(cl *heads.Claim) bool { return tr.node.Now() < cl.HeldUntil && tr.heads.UnlistedNews(l, cl) }
+		awaited := func(cl *peers.Claim) bool { return tr.node.Now() < cl.HeldUntil && tr.pursuer.UnlistedNews(l, cl) }
 		return !tr.limiter.Greedy(l) && slices.ContainsFunc(tr.heads.Claims(l), awaited)
 	})
 }
@@ -553,13 +553,13 @@ func (tr *Tracker) endStart() {
 		tr.sync.Advance(local.Ended)
 	}
 	tr.node.Table.EndRollCall()
-	tr.heads.DropRelayed()
+	tr.pursuer.DropRelayed()
 	if tr.spared = s.spared; s.spared.deferred {
 		tr.node.Env.Log.Warn("the node does not wait for the deferred blocks of one producer", "producer", s.spared.log.Key)
 	} else if s.spared.log != nil {
 		tr.node.Env.Log.Warn("the node does not wait for the large backlog of one producer", "producer", s.spared.log.Key)
 	}
-	outdated := tr.listsUnanswered() && tr.heads.Count((*heads.Row).HasSay) > 0
+	outdated := tr.listsUnanswered() && tr.heads.Count((*peers.Row).HasSay) > 0
 	if s.forced && tr.provenBehind() || !s.forced && (outdated || !tr.keepsUp()) {
 		tr.sync.Advance(local.FellBehind)
 	} else {
@@ -572,7 +572,7 @@ func (tr *Tracker) endStart() {
 func (tr *Tracker) logStart() {
 	s := tr.start
 	tr.node.Env.Log.Debug("the node is not ready yet", "why", string(tr.Why()), "peers", len(tr.heads.Rows()), "all_present", tr.node.Table.AllPresent(),
-		"answered", tr.heads.Count(func(r *heads.Row) bool { return r.Complete }), "counted", tr.heads.Count(tr.counts),
+		"answered", tr.heads.Count(func(r *peers.Row) bool { return r.Complete }), "counted", tr.heads.Count(tr.counts),
 		"phase", tr.phase().String(), "open_claims", s.open, "awaited", tr.wants.Len(), "stalled", s.watchdog.Stalled(tr.node.Now()))
 }
 
@@ -603,11 +603,6 @@ func (tr *Tracker) MayReview() bool {
 	}
 	s.reviewed = now
 	return true
-}
-
-// StartHeardAll reports whether the present start has tried every peer that it waits for.
-func (tr *Tracker) StartHeardAll() bool {
-	return tr.sync.WaitOver(tr.node.Now()) || tr.node.Table.Joined() && tr.heads.Count((*heads.Row).Untried) == 0
 }
 
 // Spared returns the producer that the last start did not wait for, or nil, and whether the cause was its deferred blocks or else its backlog.

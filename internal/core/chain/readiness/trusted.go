@@ -3,9 +3,9 @@ package readiness
 import (
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/env"
 )
 
@@ -14,7 +14,7 @@ import (
 // earlyWait is the part of the wait for the other peers that passes while blocks are withheld for the trusted nodes' seals.
 // No answer that names those can count until then, and the start would wait twice for the same silent nodes.
 type earlyWait struct {
-	quorum       map[*heads.Row]bool // the rows that had answered when it began, or nil
+	quorum       map[*peers.Row]bool // the rows that had answered when it began, or nil
 	since, until env.Time
 }
 
@@ -25,13 +25,13 @@ func (tr *Tracker) reviewEarlyWait() {
 		return
 	}
 	if s.early.quorum == nil {
-		s.early = earlyWait{quorum: map[*heads.Row]bool{}, since: now}
+		s.early = earlyWait{quorum: map[*peers.Row]bool{}, since: now}
 		for _, r := range tr.heads.Rows() {
 			s.early.quorum[r] = r.Complete
 		}
 		tr.callOthers(complete)
 	}
-	unasked := func(r *heads.Row) bool { return r.State == heads.Unasked && !r.Peer.Gone }
+	unasked := func(r *peers.Row) bool { return r.State == peers.Unasked && !r.Peer.Gone }
 	if s.early.until = now; tr.node.Table.RollHeldBack() || tr.heads.Count(unasked) > 0 {
 		s.early.since = now // it begins once all have been called
 	}
@@ -40,7 +40,7 @@ func (tr *Tracker) reviewEarlyWait() {
 // waitedEarly returns how long it has lasted, if the answers with which it began have turned out to count.
 func (tr *Tracker) waitedEarly() time.Duration {
 	early := tr.start.early
-	if early.quorum == nil || !tr.quorum(func(r *heads.Row) bool { return early.quorum[r] && tr.counts(r) }) {
+	if early.quorum == nil || !tr.quorum(func(r *peers.Row) bool { return early.quorum[r] && tr.counts(r) }) {
 		return 0
 	}
 	return min(early.until-early.since, local.AnswerWait)
@@ -49,7 +49,7 @@ func (tr *Tracker) waitedEarly() time.Duration {
 // reviewRelayed is reviewNamed for the answers that sentries have relayed. Each renews the wait for service once.
 func (tr *Tracker) reviewRelayed() (waits bool) {
 	s := tr.start
-	for _, w := range tr.heads.Relayed() {
+	for _, w := range tr.pursuer.Relayed() {
 		for _, n := range w.Named {
 			if n.Log != s.spared.log && !tr.limiter.Greedy(n.Log) {
 				s.unmet[&w.Row], waits = true, true
@@ -79,9 +79,9 @@ func (tr *Tracker) listedReplicas(l *logs.Log) (claiming, possible int, needed b
 		if key == l.Key || key == tr.node.Self {
 			continue
 		}
-		claims := tr.heads.AnyOf(key, func(r *heads.Row) bool { return tr.heads.HasOpenClaimOn(l, r) })
+		claims := tr.heads.AnyOf(key, func(r *peers.Row) bool { return tr.pursuer.HasOpenClaimOn(l, r) })
 		claiming += local.One(claims)
-		possible += local.One(claims || !tr.heads.AnyOf(key, func(r *heads.Row) bool { return r.Ready }))
+		possible += local.One(claims || !tr.heads.AnyOf(key, func(r *peers.Row) bool { return r.Ready }))
 	}
 	nw := tr.node.Network
 	return claiming, possible, nw.TrustedConfirmations && nw.Confirmations > 0 && len(listed) > 1 // the only one may be the producer's node

@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -20,10 +20,10 @@ type errand struct {
 
 // trackForPrivatePeer reports whether a key that a private peer signs for is tracked.
 func (rec *Records) trackForPrivatePeer(key ident.Key) bool {
-	if !rec.Tracks(key) && rec.node.Network.IsProducer(key) && len(rec.recorders) < local.MaxTracked {
-		rec.recorders[key] = new(recorders)
+	if !rec.node.Tracks(key) && rec.node.Network.IsProducer(key) && len(rec.recorders) < local.MaxTracked {
+		rec.track(key)
 	}
-	return rec.Tracks(key)
+	return rec.node.Tracks(key)
 }
 
 // RunErrand takes a ready sentry's errand one step on, and reports whether it is done. The peer repeats
@@ -70,10 +70,10 @@ func (rec *Records) nobodyClaims(producers []wire.Producer, since env.Time) bool
 		key, listed := rec.logs.Listed(name)
 		if listed && rec.trackForPrivatePeer(key) {
 			l := rec.logs.Of(key)
-			done = rec.AskAround(key, since) && rec.heads.UnclaimedThrough(l) == l.Top && !rec.heads.HasOpenClaim(l) &&
+			done = rec.AskAround(key, since) && rec.wants.UnclaimedThrough(l) == l.Top && !rec.heads.HasOpenClaim(l) &&
 				!rec.bases.MayMove(l) && done
 		}
 	}
 	rec.node.ReviewWithin(local.ReviewEvery)
-	return done && !rec.node.AwaitsPrivatePeer() && rec.memory.Quorum(func(r *heads.Row) bool { return r.AsOf >= since })
+	return done && !rec.node.AwaitsPrivatePeer() && rec.memory.Quorum(func(r *peers.Row) bool { return r.AsOf >= since })
 }

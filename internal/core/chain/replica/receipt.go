@@ -200,7 +200,7 @@ func (rc *Receipts) holdsBranch(l *logs.Log, h *block.Header, m *wire.Confirm) b
 		switch {
 		case s.Last < from:
 		case first < l.Base && !rc.logs.HoldsDownTo(last, first):
-			rc.bases.ReclaimFrom(l, first)
+			rc.logs.ReclaimFrom(l, first)
 			return false
 		case last == nil || rc.logs.Linked(l, last) > first:
 			return false
@@ -230,7 +230,7 @@ func (rc *Receipts) seekUnnamed(l *logs.Log, h *block.Header, m *wire.Confirm) (
 			orphans = append(orphans, root)
 			// The search takes a round trip for each. The further it has had to go, the more are fetched ahead of it.
 			if root.Seq < l.Base && from < root.Seq {
-				rc.bases.ReclaimFrom(l, root.Seq-min(root.Seq-from, aheadOfSearch*(l.Base-root.Seq)))
+				rc.logs.ReclaimFrom(l, root.Seq-min(root.Seq-from, aheadOfSearch*(l.Base-root.Seq)))
 			}
 		}
 	}
@@ -256,7 +256,7 @@ func (rc *Receipts) neededFrom(l *logs.Log, seq uint64, m *wire.Confirm) uint64 
 	if !found {
 		held.First = l.Base
 	}
-	if m.Pending != 0 && rc.bases.SkippedTo(l, held.First) {
+	if m.Pending != 0 && rc.logs.SkippedTo(l, held.First) {
 		return min(l.Base, m.Pending)
 	}
 	return l.Base

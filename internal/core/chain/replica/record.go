@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/endings"
 	"github.com/larkcast/larkcast/internal/core/chain/history"
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
@@ -25,32 +25,23 @@ type Records struct {
 	logs    *logs.Set
 	wants   *intake.Wants
 	saver   *intake.Saver
-	heads   *heads.Table
+	heads   *peers.Table
 	memory  *peers.Memory
 	bases   *history.Bases
-	endings *history.Endings
+	endings *endings.Endings
 
 	recorders map[ident.Key]*recorders // of the tracked keys
 	errands   peer.Slot[errand]
 }
 
 // NewRecords returns a Records that tracks the keys which sign here.
-func NewRecords(node *local.Node) *Records {
-	rec := &Records{node: node}
+func NewRecords(node *local.Node, logs *logs.Set, heads *peers.Table, memory *peers.Memory, endings *endings.Endings, wants *intake.Wants, saver *intake.Saver, bases *history.Bases) *Records {
+	rec := &Records{node: node, logs: logs, heads: heads, memory: memory, endings: endings, wants: wants, saver: saver, bases: bases}
 	rec.recorders = map[ident.Key]*recorders{}
 	for _, key := range rec.node.Signing {
-		rec.recorders[key] = new(recorders)
+		rec.track(key)
 	}
 	return rec
-}
-
-// Connect names the other parts. Call it once, before anything else.
-func (rec *Records) Connect(
-	logs *logs.Set, wants *intake.Wants, saver *intake.Saver, heads *heads.Table, memory *peers.Memory,
-	bases *history.Bases, endings *history.Endings,
-) {
-	rec.logs, rec.wants, rec.saver, rec.heads, rec.memory = logs, wants, saver, heads, memory
-	rec.bases, rec.endings = bases, endings
 }
 
 const (
@@ -69,9 +60,10 @@ type recorders struct {
 	unsent  *block.Header // confirmed while they were being looked up
 }
 
-// Tracks reports whether a key signs here, or on a node for which this one is a sentry. The node then
-// seeks and keeps that key's highest header, with or without its block.
-func (rec *Records) Tracks(key ident.Key) bool { return rec.recorders[key] != nil }
+func (rec *Records) track(key ident.Key) {
+	rec.node.Track(key)
+	rec.recorders[key] = new(recorders)
+}
 
 // FindRecorders reports whether a tracked key's recorders are known as of a time. If not, it has them looked up.
 func (rec *Records) FindRecorders(key ident.Key, since env.Time) bool {

@@ -24,7 +24,6 @@ type Receipts struct {
 	node   *local.Node
 	logs   *logs.Set
 	wants  *intake.Wants
-	bases  logs.Bases
 	memory *peers.Memory
 
 	requests logs.Slot[requests]
@@ -35,16 +34,11 @@ type Receipts struct {
 }
 
 // NewReceipts returns a Receipts that has been asked for none.
-func NewReceipts(node *local.Node) *Receipts {
-	rc := &Receipts{node: node}
+func NewReceipts(node *local.Node, logs *logs.Set, memory *peers.Memory, wants *intake.Wants) *Receipts {
+	rc := &Receipts{node: node, logs: logs, memory: memory, wants: wants}
 	node.Trust.Serve(wire.WordReceipt, rc.onSignedRequest)
 	rc.again = node.Env.NewTimer(rc.volunteerAgain)
 	return rc
-}
-
-// Connect names the other parts. Call it once, before anything else.
-func (rc *Receipts) Connect(logs *logs.Set, wants *intake.Wants, bases logs.Bases, memory *peers.Memory) {
-	rc.logs, rc.wants, rc.bases, rc.memory = logs, wants, bases, memory
 }
 
 // requests is those about one producer, oldest first.

@@ -2,9 +2,9 @@ package upkeep
 
 import (
 	"errors"
-	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -24,7 +24,7 @@ func (kp *Keeper) pruning() func() error {
 }
 
 // peersRanges returns, for each producer, how far most peers have come, and once the node is informed, where they begin.
-func (kp *Keeper) peersRanges(respondents heads.Respondents) map[ident.Key]store.PeersRange {
+func (kp *Keeper) peersRanges(respondents peers.Respondents) map[ident.Key]store.PeersRange {
 	ranges := map[ident.Key]store.PeersRange{}
 	noteBeginnings := func(key ident.Key, told []wire.Head) {
 		if !kp.node.Sync.Informed() || !quorum.OverHalf(len(told), respondents.Count) {
@@ -56,28 +56,12 @@ func (kp *Keeper) peersRanges(respondents heads.Respondents) map[ident.Key]store
 	return ranges
 }
 
-const (
-	// fullPruneEvery is the period of pruning while the disk refuses blocks.
-	// Pruning also finds room that others have made.
-	fullPruneEvery = 2 * time.Second
-)
-
-// PruneSoon brings the next pruning forward.
-func (kp *Keeper) PruneSoon() {
-	kp.pruned = min(kp.pruned, kp.node.Now()-pruneEvery+fullPruneEvery)
-}
-
-// StartAwaitsPruning reports whether the node is starting, and may still hold blocks that have expired in its absence.
-func (kp *Keeper) StartAwaitsPruning() bool {
-	return kp.node.Sync.Starting() && kp.prunedFor != kp.node.Sync.StartID()
-}
-
 // pruneDue reports whether it is time to prune. That also reads again what the disk has failed to read,
 // so after such a fault it comes sooner, at intervals that double.
 func (kp *Keeper) pruneDue() bool {
-	wait := pruneEvery
+	wait := local.PruneEvery
 	if at := kp.faultAt; at != nil {
-		wait = min(wait, max(firstReread, kp.pruned-*at))
+		wait = min(wait, max(firstReread, kp.node.Pruned.At-*at))
 	}
-	return kp.node.Now()-kp.pruned >= wait
+	return kp.node.Now()-kp.node.Pruned.At >= wait
 }

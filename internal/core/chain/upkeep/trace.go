@@ -3,7 +3,6 @@ package upkeep
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
@@ -29,9 +28,9 @@ func (kp *Keeper) traceConsumers() {
 func (kp *Keeper) Trace(l *logs.Log, of *peer.Peer) {
 	var spans []wire.Span
 	numbers := kp.node.Store.Untraced(l.Key)
-	numbers = numbers[:min(len(numbers), intake.MaxSpans)]
+	numbers = numbers[:min(len(numbers), local.MaxSpans)]
 	for _, next := range slices.Backward(numbers) { // the lowest last, since the end of an answer brings the next question
-		for below := range min(next, uint64(intake.MaxSpans/len(numbers))) {
+		for below := range min(next, uint64(local.MaxSpans/len(numbers))) {
 			spans = append(spans, wire.Span{First: next - below, Last: next - below})
 		}
 	}

@@ -8,15 +8,11 @@ package upkeep
 import (
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
-	"github.com/larkcast/larkcast/internal/core/chain/history"
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
-	"github.com/larkcast/larkcast/internal/core/chain/publish"
-	"github.com/larkcast/larkcast/internal/core/chain/readiness"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -24,44 +20,38 @@ import (
 
 // Keeper makes the store's changes other than saves.
 type Keeper struct {
-	node      *local.Node
-	logs      *logs.Set
-	limiter   *limits.Limiter
-	wants     *intake.Wants
-	saver     *intake.Saver
-	heads     *heads.Table
-	memory    *peers.Memory
-	bases     *history.Bases
-	endings   *history.Endings
-	readiness *readiness.Tracker
-	keys      *publish.Keys
+	node    *local.Node
+	logs    *logs.Set
+	limiter *limits.Limiter
+	wants   *intake.Wants
+	saver   *intake.Saver
+	heads   *peers.Table
+	memory  *peers.Memory
+	keys    Holds
 
 	running bool
 	failed  bool      // the last change did
 	faultAt *env.Time // when a read of the disk last failed, or nil
-	pruned  env.Time
-	// prunedFor is the last start for which a pruning has gone by the peers' answers.
-	prunedFor uint32
+	reviser *env.Timer
+}
+
+// Holds is the blocks of the keys that sign here, as far as the store must not simply lose them.
+type Holds interface {
+	// RenewHolds returns the old blocks that were lately confirmed, and Unconfirmed those that have yet to be. Pruning keeps both.
+	RenewHolds() []store.Hold
+	Unconfirmed(peers.Respondents) []store.Position
+	// NoteDamaged takes the header of a block that the disk has lost.
+	NoteDamaged(*block.Header)
 }
 
 // New returns an idle Keeper.
-func New(node *local.Node) *Keeper {
-	kp := &Keeper{node: node}
-	kp.pruned = kp.node.Now()
+func New(node *local.Node, logs *logs.Set, limiter *limits.Limiter, heads *peers.Table, memory *peers.Memory, wants *intake.Wants, saver *intake.Saver, keys Holds) *Keeper {
+	kp := &Keeper{node: node, logs: logs, limiter: limiter, heads: heads, memory: memory, wants: wants, saver: saver, keys: keys}
+	kp.reviser = node.Env.NewTimer(kp.followPeers)
 	return kp
 }
 
-// Connect names the other parts. Call it once, before anything else.
-func (kp *Keeper) Connect(
-	logs *logs.Set, limiter *limits.Limiter, wants *intake.Wants, saver *intake.Saver, heads *heads.Table,
-	memory *peers.Memory, bases *history.Bases, endings *history.Endings, readiness *readiness.Tracker, keys *publish.Keys,
-) {
-	kp.logs, kp.limiter, kp.wants, kp.saver, kp.heads = logs, limiter, wants, saver, heads
-	kp.memory, kp.bases, kp.endings, kp.readiness, kp.keys = memory, bases, endings, readiness, keys
-}
-
 const (
-	pruneEvery = 30 * time.Second
 	// firstReread is the shortest wait before a read that failed is tried again.
 	firstReread = time.Second
 )
@@ -86,9 +76,9 @@ func (kp *Keeper) Run() {
 		change = func() error { return kp.node.Store.SyncDepartures(now) }
 	}
 	// A full disk must not keep the node from the pruning that would cure it.
-	prunes, start := kp.pruneDue(), kp.prunedFor
+	prunes, start := kp.pruneDue(), kp.node.Pruned.ForStart
 	if prunes {
-		kp.pruned, change = now, kp.pruning()
+		kp.node.Pruned.At, change = now, kp.pruning()
 		if kp.node.Sync.Starting() && kp.node.Sync.Informed() {
 			start = kp.node.Sync.StartID()
 		}
@@ -102,7 +92,7 @@ func (kp *Keeper) Run() {
 		Work: env.Write,
 		Run:  func() { err = change() },
 		Done: func() {
-			kp.running, kp.failed, kp.prunedFor = false, err != nil, start
+			kp.running, kp.failed, kp.node.Pruned.ForStart = false, err != nil, start
 			kp.logs.RefreshChanged()
 			if prunes {
 				kp.traceConsumers()
@@ -133,14 +123,14 @@ func (kp *Keeper) unsavedHeads() func() error {
 		skips    []store.Skip
 	)
 	kp.logs.EachUnsaved(func(l *logs.Log) bool {
-		removal, unsaved := kp.endings.UnsavedRemoval(l)
+		removal, unsaved := kp.logs.UnsavedRemoval(l)
 		if unsaved {
 			removals = append(removals, removal)
 		}
 		if l.NewBase != nil {
 			bases = append(bases, *l.NewBase)
-			if kp.bases.HasSkip(l) {
-				skips = append(skips, kp.bases.Skipped(l))
+			if skip := kp.logs.SkipOf(l.Key); skip != nil {
+				skips = append(skips, *skip)
 			}
 		}
 		if l.NewLatest != nil && (l.NewBase != nil || kp.node.Now()-l.NewLatestAt >= local.HeaderWait) {
@@ -193,4 +183,19 @@ func (kp *Keeper) Failing() bool { return kp.failed }
 // FaultWithin reports whether a read of the disk has failed within the last d.
 func (kp *Keeper) FaultWithin(d time.Duration) bool {
 	return kp.faultAt != nil && kp.node.Now()-*kp.faultAt < d
+}
+
+// PeersChanged says that a peer may have arrived, or have turned out to be reachable.
+func (kp *Keeper) PeersChanged() {
+	if !kp.node.Sync.Starting() && kp.memory.HasNewcomer() {
+		kp.reviser.Within(local.ReviewSoon)
+	}
+}
+
+// followPeers brings a running node's memory of its peers up to date, on disk too.
+func (kp *Keeper) followPeers() {
+	if !kp.node.Sync.Starting() {
+		kp.memory.Remember()
+		kp.Run()
+	}
 }

@@ -1,10 +1,11 @@
-package heads
+package peers
 
 import (
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -12,7 +13,7 @@ import (
 
 const (
 	// maxInquiries bounds the producers of which peers are asked where they begin. More make room sooner, and lengthen each exchange.
-	maxInquiries = 4 * MaxListed
+	maxInquiries = 4 * local.MaxListed
 	// inquiryTurn is how long one of them keeps its place. It must be enough to hear most respondents.
 	inquiryTurn = time.Minute
 )
@@ -52,12 +53,6 @@ func (tb *Table) Inquire(keys []ident.Key) {
 	}
 }
 
-func (all *inquiries) note(r *Row, h wire.Head) {
-	if q := all.byName[h.Producer]; q != nil && r.Chosen {
-		q.heads[r] = h
-	}
-}
-
 // Inquired returns the heads that respondents have told, in no order, of each producer that Inquire has had them asked about.
 func (tb *Table) Inquired(respondents Respondents) map[ident.Key][]wire.Head {
 	told := map[ident.Key][]wire.Head{}
@@ -69,4 +64,11 @@ func (tb *Table) Inquired(respondents Respondents) map[ident.Key][]wire.Head {
 		}
 	}
 	return told
+}
+
+// NoteInquired keeps a chosen peer's head, if Inquire has had it asked for.
+func (tb *Table) NoteInquired(r *Row, h wire.Head) {
+	if q := tb.inquiries.byName[h.Producer]; q != nil && r.Chosen {
+		q.heads[r] = h
+	}
 }

@@ -1,11 +1,11 @@
-package history
+package endings
 
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -81,7 +81,7 @@ func (es *Endings) NoteExcluded(l *logs.Log, from *peer.Peer, entries []wire.Ent
 
 // SeekExcluded asks a peer for its last header of a key that has left this node's lists, if that may be excluded.
 // Such a key has no claims, which would bring the header. The peer may still list it.
-func (es *Endings) SeekExcluded(r *heads.Row, h wire.Head) {
+func (es *Endings) SeekExcluded(r *peers.Row, h wire.Head) {
 	l := es.logs.Find(h.Producer)
 	if key, found := es.dropped[h.Producer]; l == nil && found {
 		l = es.logs.Open(key)

@@ -1,4 +1,4 @@
-package heads
+package peers
 
 import (
 	"slices"
@@ -31,7 +31,7 @@ type Row struct {
 	State RowState
 	// Chosen says that this node picked the peer. Others can offer blocks, but have no say in any decision.
 	Chosen     bool
-	queries    []query  // unanswered; the first digestWindow have been sent
+	queries    []query  // unanswered; the first DigestWindow have been sent
 	Began      env.Time // the latest exchange
 	Asked      env.Time // when it was begun or taken up again
 	Heard      env.Time // the latest answer
@@ -53,9 +53,9 @@ type Row struct {
 	Outnumbered bool
 	// Unsure says that, by that answer, it has not heard most of its contacts since a start's last call.
 	Unsure bool
-	// sharesLag says that, by its latest exchange which was answered to the end, the peer has all that this node has and yet
+	// SharesLag says that, by its latest exchange which was answered to the end, the peer has all that this node has and yet
 	// trails its own peers. So this node lacks what most of those have long held. trails is the peer's word throughout the latest.
-	sharesLag, trails bool
+	SharesLag, trails bool
 	// MadeSure says that its latest exchange which was answered to the end asked it to make sure of that. doubt is that of the latest.
 	MadeSure, doubt bool
 	Remembered      bool // the peer was in the node's memory when the row was made
@@ -70,14 +70,20 @@ func (r *Row) Vouches() bool { return r.HasSay() && r.Ready }
 // digestPatience is the longest that one Digest to a prompt peer is waited for.
 const digestPatience = 600 * time.Millisecond
 
-func (r *Row) patience() time.Duration { return digestPatience + 2*r.Peer.SchedDelay() }
+// MayList takes one List from what the peer may be sent, and reports whether there was room.
+func (r *Row) MayList(now env.Time) bool {
+	return r.lists.Take(now, 1, local.ListRate, local.ListBurst)
+}
+
+// Patience returns the longest that one Digest to the peer is waited for.
+func (r *Row) Patience() time.Duration { return digestPatience + 2*r.Peer.SchedDelay() }
 
 // Fresh reports whether the peer has answered within FreshFor.
 func (r *Row) Fresh(now env.Time) bool { return now-r.Heard <= local.FreshFor }
 
 // Answers reports whether a row stands for what its peer holds now: it is fresh, and no Digest is overdue.
 func (r *Row) Answers(now env.Time) bool {
-	return r.HasSay() && r.Fresh(now) && (r.Heard >= r.Asked || now-r.Asked <= r.patience())
+	return r.HasSay() && r.Fresh(now) && (r.Heard >= r.Asked || now-r.Asked <= r.Patience())
 }
 
 // Untried reports whether a chosen peer has neither answered nor been found silent.

@@ -1,19 +1,18 @@
-package history
+// Package endings decides where the histories of former and retired keys end.
+package endings
 
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
-	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
-	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // Endings decides which blocks the node takes of a key that has left the producers.
@@ -25,9 +24,7 @@ import (
 type Endings struct {
 	node      *local.Node
 	logs      *logs.Set
-	wants     *intake.Wants
-	heads     *heads.Table
-	readiness Readiness
+	heads     *peers.Table
 	agreement *Agreement
 
 	closures  logs.Slot[closure]
@@ -43,7 +40,6 @@ type Endings struct {
 
 // closure is what is known of one such history.
 type closure struct {
-	removal store.Removal
 	// end is the highest number that a peer has offered while the key was open.
 	end   uint64
 	proof proof
@@ -54,13 +50,8 @@ type closure struct {
 }
 
 // NewEndings returns an Endings for a node that is starting.
-func NewEndings(node *local.Node, agreement *Agreement) *Endings {
-	return &Endings{node: node, agreement: agreement, dropped: map[wire.Producer]ident.Key{}, evictions: map[ident.Key]eviction{}, reviewed: node.Started}
-}
-
-// Connect names the other parts. Call it once, before anything else.
-func (es *Endings) Connect(logs *logs.Set, wants *intake.Wants, heads *heads.Table, readiness Readiness) {
-	es.logs, es.wants, es.heads, es.readiness = logs, wants, heads, readiness
+func NewEndings(node *local.Node, logs *logs.Set, heads *peers.Table, agreement *Agreement) *Endings {
+	return &Endings{node: node, logs: logs, heads: heads, agreement: agreement, dropped: map[wire.Producer]ident.Key{}, evictions: map[ident.Key]eviction{}, reviewed: node.Started}
 }
 
 // NoteDepartures opens the keys that have left by the node's lists, which are new. It comes before the logs are classified.
@@ -97,41 +88,12 @@ func (es *Endings) expired(l *logs.Log) bool {
 	return l.Closed() && es.reviewed >= es.node.Store.SealTime(l.Key)
 }
 
-// Begin follows a key's departure, or the making of its log after that.
-func (es *Endings) Begin(l *logs.Log) {
-	s, closed := es.node.Store, es.closures.Of(l)
-	deadline := min(s.SealTime(l.Key)-s.Grace(), es.node.Now()+s.Window())
-	closed.removal, closed.end = store.Removal{Producer: l.Key, Deadline: deadline, Ceiling: logs.MaxSeq}, 0
-	if wants := es.wants.Of(l); len(wants) > 0 {
-		closed.end = wants[len(wants)-1].Header.Seq
-	}
-}
-
-// Recall gives a new log the removal of an earlier run.
-func (es *Endings) Recall(l *logs.Log) {
-	if stored := es.node.Store.Removal(l.Key); l.Closed() && stored.Ceiling > 0 {
-		es.closures.Of(l).removal = stored
-	}
-}
-
-// UnsavedRemoval returns what the store is to keep of a log's removal, and whether it has something else.
-func (es *Endings) UnsavedRemoval(l *logs.Log) (r store.Removal, unsaved bool) {
-	if r.Producer = l.Key; l.Closed() {
-		r = es.closures.Of(l).removal
-	}
-	return r, r != es.node.Store.Removal(l.Key)
-}
-
-// Save has a log's removal written, if that has changed.
-func (es *Endings) Save(l *logs.Log) {
-	if _, unsaved := es.UnsavedRemoval(l); unsaved {
-		es.logs.SaveSoon(l)
-	}
-}
+// NoteClosed follows a key's departure. end is the highest number that the node awaits of it, or zero.
+func (es *Endings) NoteClosed(l *logs.Log, end uint64) { es.closures.Of(l).end = end }
 
 // heeds reports whether a peer's offer is enough for the blocks of an open key. That stops no thief, but a
 // producer that has not heard of its removal.
-func (es *Endings) heeds(l *logs.Log, cl *heads.Claim) bool {
+func (es *Endings) heeds(l *logs.Log, cl *peers.Claim) bool {
 	return cl.Backs(l) && (cl.Closed || !es.expired(l)) && !es.Undecided(l)
 }
 
@@ -193,7 +155,7 @@ func (es *Endings) Ignores(l *logs.Log, from *peer.Peer, h *block.Header) bool {
 		return false
 	}
 	further := h.Seq < es.logs.LowestNeeded(l) || len(es.node.Store.Versions(l.Key, h.Seq)) > 0
-	heeded := func(cl *heads.Claim) bool { return cl.Row.Peer == from && es.heeds(l, cl) }
+	heeded := func(cl *peers.Claim) bool { return cl.Row.Peer == from && es.heeds(l, cl) }
 	return es.Undecided(l) || further && !slices.ContainsFunc(es.heads.Claims(l), heeded) && !es.named(l, h)
 }
 

@@ -1,12 +1,12 @@
-package history
+package endings
 
 import (
 	"maps"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -24,7 +24,7 @@ type eviction struct {
 }
 
 // NoteEviction keeps a chosen peer's head that holds no block of a closed history, and knows of more than this node does.
-func (es *Endings) NoteEviction(l *logs.Log, r *heads.Row, h wire.Head) {
+func (es *Endings) NoteEviction(l *logs.Log, r *peers.Row, h wire.Head) {
 	last := h.Top
 	if len(l.Retired) > 0 {
 		last = min(last, l.Retired[0].Seq)

@@ -1,7 +1,8 @@
-package heads
+package peers
 
 import (
 	"cmp"
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -19,8 +20,8 @@ const (
 	// A peer is silent once it has left a Digest unanswered digestTries times, and has no fresh answer.
 	// More tries miss fewer holders on a lossy link, and make a dead contact delay each start for longer.
 	digestTries = 4
-	// digestWindow is how many Digests one peer has to answer at a time.
-	digestWindow = 4
+	// DigestWindow is how many Digests one peer has to answer at a time.
+	DigestWindow = 4
 	// longestExchange ends one that a liar keeps splitting.
 	longestExchange = 2 * time.Minute
 	// Peers that this node did not choose get maxHinted rows, with maxHintedClaims claims each.
@@ -60,7 +61,7 @@ func (tb *Table) Ask(p *peer.Peer, chosen bool) {
 
 // sendQueries sends the Digests that the exchange's window has room for.
 func (tb *Table) sendQueries(r *Row) {
-	for i := range min(len(r.queries), digestWindow) {
+	for i := range min(len(r.queries), DigestWindow) {
 		if tb.node.Now()-r.Began > longestExchange {
 			r.GiveUp(tb.node.Now())
 		} else if q := &r.queries[i]; !q.pending.Open() {
@@ -71,7 +72,7 @@ func (tb *Table) sendQueries(r *Row) {
 
 func (tb *Table) sendQuery(r *Row, q query) *ask.Pending {
 	return ask.Ask(tb.node.Asker, r.Peer, ask.Question[*wire.Heads]{
-		Tries: digestTries, Patience: r.patience(),
+		Tries: digestTries, Patience: r.Patience(),
 		Send: func() {
 			all := tb.node.Sync.Starting() || tb.node.Now() < max(tb.kept, tb.compareAll)
 			sums := tb.logs.SumsOf(q.names, all, logs.SaltFor(r.Peer, q.nonce))
@@ -91,15 +92,23 @@ func (tb *Table) sendQuery(r *Row, q query) *ask.Pending {
 	})
 }
 
-// OnHeads takes the answer to a Digest, even if the peer has been found silent since.
-func (tb *Table) OnHeads(from *peer.Peer, m *wire.Heads) {
+// Answer is a peer's answer to one Digest.
+type Answer struct {
+	Message *wire.Heads
+	Row     *Row
+	Names   ident.Subtree // that the Digest asked about
+}
+
+// TakeAnswer notes what an answer says of its sender, even if that has been found silent since. It reports false if
+// none is awaited. Otherwise the caller makes claims of the heads, and then calls Proceed.
+func (tb *Table) TakeAnswer(from *peer.Peer, m *wire.Heads) (_ Answer, awaited bool) {
 	r, at := tb.Find(from), -1
 	if r != nil {
-		at = slices.IndexFunc(r.queries[:min(len(r.queries), digestWindow)], func(q query) bool { return q.nonce == m.Nonce })
+		at = slices.IndexFunc(r.queries[:min(len(r.queries), DigestWindow)], func(q query) bool { return q.nonce == m.Nonce })
 	}
 	if at < 0 {
 		tb.node.Env.Count("drop_heads_not_awaited")
-		return
+		return Answer{}, false
 	}
 	tb.node.Asker.Deliver(from, m)
 	m = salted(m, logs.SaltFor(from, m.Nonce))
@@ -110,22 +119,20 @@ func (tb *Table) OnHeads(from *peer.Peer, m *wire.Heads) {
 	from.Unready = (!r.inTouch || m.NotSaving) && !tb.node.Sync.Starting() // a start asks all trusted nodes anyway
 	r.PeersLost, r.Outnumbered, r.Unsure = m.PeersLost, m.Outnumbered, m.Unsure
 	r.trails = r.trails && m.Trails && bits.OnesCount16(m.Split) <= 1 // of more parts, split may compare only one
-	for _, h := range m.Heads {
-		if wellFormed(h) {
-			tb.noteHead(r, h, !r.Ready || !tb.node.Sync.Starting())
-		}
-	}
-	tb.passOnBare(from, names, m)
-	tb.split(r, names, m)
+	return Answer{m, r, names}, true
+}
+
+// Proceed asks about the parts that an answer has left out. It reports whether this has ended the row's first exchange.
+func (tb *Table) Proceed(a Answer) (first bool) {
+	r := a.Row
+	tb.split(r, a.Names, a.Message)
 	tb.sendQueries(r)
 	if len(r.queries) == 0 {
-		if !r.Complete {
-			tb.readiness.NoteFirstAnswer(r)
-		}
+		first = !r.Complete
 		r.State, r.AsOf, r.Ready, r.Complete = Answered, r.Began, !r.unready, true
-		r.MadeSure, r.sharesLag = r.doubt, r.trails && !r.hint
+		r.MadeSure, r.SharesLag = r.doubt, r.trails && !r.hint
 		if r.hint && r.Chosen {
-			tb.node.Uplink.Send(from, wire.Control, &wire.Hint{})
+			tb.node.Uplink.Send(r.Peer, wire.Control, &wire.Hint{})
 		}
 	}
 	if tb.node.Sync.Starting() || tb.kept > r.Heard {
@@ -133,6 +140,7 @@ func (tb *Table) OnHeads(from *peer.Peer, m *wire.Heads) {
 	} else if len(r.queries) > 0 {
 		tb.node.ReviewWithin(local.ReviewEvery)
 	}
+	return first
 }
 
 // salted returns a copy of an answer whose heads know their salt.
@@ -145,8 +153,8 @@ func salted(m *wire.Heads, salt uint32) *wire.Heads {
 	return m
 }
 
-// wellFormed reports whether a head's numbers are in order.
-func wellFormed(h wire.Head) bool {
+// WellFormed reports whether a head's numbers are in order.
+func WellFormed(h wire.Head) bool {
 	begins := 1 <= h.Base && h.Base <= h.Start && h.Start <= h.Through+1
 	ends := h.Settled <= h.Through && h.Through <= h.Top && h.Top <= logs.MaxSeq
 	return begins && ends
@@ -161,7 +169,7 @@ func (tb *Table) split(r *Row, names ident.Subtree, m *wire.Heads) {
 	// time what only it has.
 	spare := !tb.node.Sync.Starting() && !m.Ready && tb.kept <= r.Heard
 	for _, i := range tb.node.Env.Rand.Perm(wire.Parts) {
-		if tb.splitsInto(names, m, i) {
+		if tb.SplitsInto(names, m, i) {
 			if r.queries = append(r.queries, query{names: logs.Part(names, i), nonce: tb.node.Env.Rand.Uint32()}); spare {
 				return
 			}
@@ -169,8 +177,8 @@ func (tb *Table) split(r *Row, names ident.Subtree, m *wire.Heads) {
 	}
 }
 
-// splitsInto reports whether an answer leaves a part of some names to a Digest of its own.
-func (tb *Table) splitsInto(names ident.Subtree, m *wire.Heads, part int) bool {
+// SplitsInto reports whether an answer leaves a part of some names to a Digest of its own.
+func (tb *Table) SplitsInto(names ident.Subtree, m *wire.Heads, part int) bool {
 	if m.Split&(1<<part) == 0 || names.Depth+wire.PartBits >= ident.MaxDepth {
 		return false
 	}
@@ -194,11 +202,6 @@ func (tb *Table) OnHint(from *peer.Peer) {
 func (tb *Table) ReviewRows() {
 	now := tb.node.Now()
 	tb.reviewTrusted()
-	for _, r := range tb.rows {
-		if r.Peer.Gone && tb.node.Sync.Starting() {
-			tb.readiness.KeepGone(r)
-		}
-	}
 	tb.Drop(func(r *Row) bool {
 		if tb.node.Sync.Starting() {
 			return r.Peer.Gone && len(tb.rows) > maxStartRows
@@ -267,3 +270,43 @@ func (tb *Table) Sweep(peers []*peer.Peer, since env.Time) (done bool) {
 
 // CompareClosed has closed producers compared too, for a while.
 func (tb *Table) CompareClosed() { tb.compareAll = tb.node.Now() + compareAllFor }
+
+// withSkips spoils the sums of the parts that have a skip whose turn it is, an inquiry, or a key with an overdue block.
+// A peer then tells its heads there, though only its base may differ.
+func (tb *Table) withSkips(names ident.Subtree, sums [wire.Parts]uint32) [wire.Parts]uint32 {
+	due := append(tb.keys.OverdueKeys(), tb.logs.SkipsInTurn()...)
+	due = slices.AppendSeq(due, maps.Keys(tb.inquiries.byName))
+	for i := range sums {
+		within := logs.Part(names, i)
+		if slices.ContainsFunc(due, func(name wire.Producer) bool { return within.Bits <= uint64(name) && uint64(name) <= within.Last() }) {
+			sums[i]++
+		}
+	}
+	return sums
+}
+
+// BlindTo reports whether a private peer's errand names a key that this node does not list, and so knows nothing of.
+func (tb *Table) BlindTo(m *wire.Errand) bool {
+	return m != nil && m.Start != 0 && slices.ContainsFunc(m.Producers, func(name wire.Producer) bool {
+		key, listed := tb.logs.Listed(name)
+		return !listed || !tb.node.Network.IsProducer(key)
+	})
+}
+
+// RequestHeaders sends a List, if there is anything to ask for.
+func (tb *Table) RequestHeaders(l *logs.Log, of *peer.Peer, nonce uint32, spans []wire.Span, forks bool) {
+	m := &wire.List{Producer: l.Name, Nonce: nonce, Forks: forks, Spans: spans}
+	if forks {
+		// Forks that lie before either node's history would make the sums differ for ever.
+		from := min(l.Base, tb.logs.Head(l, 0).Base)
+		if tb.logs.HasSkip(l) || tb.node.Store.Leases.SiblingsWanted(l.Key) {
+			from = 1
+		} else if i := slices.IndexFunc(tb.Claims(l), func(cl *Claim) bool { return cl.Row.Peer == of }); i >= 0 {
+			from = max(from, tb.Claims(l)[i].Base)
+		}
+		m.Held = tb.logs.ForkSums(l, from, logs.SaltFor(of, nonce))
+	}
+	if len(spans) > 0 || forks {
+		tb.node.Uplink.Send(of, wire.Control, m)
+	}
+}

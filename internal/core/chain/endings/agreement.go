@@ -1,4 +1,4 @@
-package history
+package endings
 
 import (
 	"cmp"
@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/chain/trust"
 	"github.com/larkcast/larkcast/internal/env"
@@ -34,9 +34,8 @@ var askAllPause = env.Backoff{First: local.TickEvery, Last: 5 * time.Minute}
 //   - A fact is adopted once most of the listed nodes say it, and dropped once so many deny it that most cannot say it.
 //   - Silence changes nothing, and what was adopted outlives a restart.
 type Agreement struct {
-	node      *local.Node
-	heads     *heads.Table
-	readiness Readiness
+	node  *local.Node
+	heads *peers.Table
 	// changed is called after a change of Network.
 	changed func()
 
@@ -92,8 +91,8 @@ type said struct {
 }
 
 // NewAgreement returns what an earlier run has adopted.
-func NewAgreement(node *local.Node, changed func()) *Agreement {
-	ag := &Agreement{node: node, changed: changed, facts: map[fact]bool{}, waitingSince: env.Never}
+func NewAgreement(node *local.Node, heads *peers.Table, changed func()) *Agreement {
+	ag := &Agreement{node: node, heads: heads, changed: changed, facts: map[fact]bool{}, waitingSince: env.Never}
 	if len(node.Trust.Listed()) > 0 {
 		for _, r := range node.Store.Agreed() {
 			ag.facts[fact{Retired: r}] = true
@@ -103,11 +102,6 @@ func NewAgreement(node *local.Node, changed func()) *Agreement {
 	ag.SetLists(node.Network)
 	ag.index()
 	return ag
-}
-
-// Connect names the other parts. Call it once, before anything else.
-func (ag *Agreement) Connect(heads *heads.Table, readiness Readiness) {
-	ag.heads, ag.readiness = heads, readiness
 }
 
 // SetLists takes the node's own lists. It follows trust.Nodes.SetNetwork.
@@ -168,8 +162,8 @@ func (ag *Agreement) holdsBlocks() bool {
 
 func (ag *Agreement) slept() bool { return ag.node.Env.LastSuspend().Number != ag.suspend }
 
-// Review asks the trusted nodes that are due, and counts their answers.
-func (ag *Agreement) Review() {
+// Review asks the trusted nodes that are due, and counts their answers. It reports whether the start has to begin again.
+func (ag *Agreement) Review() (startAgain bool) {
 	now, starting := ag.node.Now(), ag.node.Sync.Starting()
 	if starting && (!ag.starting || ag.slept()) && len(ag.views) > 0 {
 		ag.waitingSince, ag.patientFrom, ag.relisted = now, env.Never, false
@@ -188,9 +182,7 @@ func (ag *Agreement) Review() {
 	if !ag.tallied && len(ag.views) > 0 && (ag.Awaited() || now-ag.talliedAt >= local.TickEvery) {
 		ag.tally()
 	}
-	if ag.Awaited() {
-		ag.reviewWait()
-	}
+	return ag.Awaited() && ag.reviewWait()
 }
 
 // polls reports whether a trusted node is asked as a matter of routine.
@@ -207,12 +199,12 @@ func (ag *Agreement) polls(v *view) bool {
 }
 
 // reviewWait ends a start's wait once the rest can change nothing, or most have been silent for long.
-func (ag *Agreement) reviewWait() {
+func (ag *Agreement) reviewWait() (startAgain bool) {
 	now, most := ag.node.Now(), ag.node.Trust.Majority()
 	if ag.node.Sync.Informed() {
 		ag.patientFrom = min(ag.patientFrom, now)
 	}
-	if ag.heardAt == env.Never && ag.heads.Count(func(r *heads.Row) bool { return r.Peer.Heard > ag.waitingSince }) > 0 {
+	if ag.heardAt == env.Never && ag.heads.Count(func(r *peers.Row) bool { return r.Peer.Heard > ag.waitingSince }) > 0 {
 		ag.heardAt = now
 	}
 	ag.holding = now-ag.heardAt < local.AnswerWait
@@ -223,13 +215,12 @@ func (ag *Agreement) reviewWait() {
 	mostPaged, anyListed := quorum.Highest(paged, most)
 	unheard := local.Count(ag.views, func(v *view) bool { return !v.fresh })
 	if ag.starting && anyListed && (unheard >= most || ag.open) && now-max(ag.patientFrom, mostPaged) < local.AnswerWait {
-		return
+		return false
 	}
 	// The answers that the start has had so far leave out the added keys, and it has long given up on those that it put off.
 	again := ag.relisted || now-ag.waitingSince > local.TickEvery && slices.ContainsFunc(ag.heads.Claimed(), (*logs.Log).Closed)
-	if ag.waitingSince, ag.holding = env.Never, false; again && ag.starting {
-		ag.readiness.StartAgain()
-	}
+	ag.waitingSince, ag.holding = env.Never, false
+	return again && ag.starting
 }
 
 func (ag *Agreement) ask(v *view) {

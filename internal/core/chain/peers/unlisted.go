@@ -1,9 +1,11 @@
-package heads
+package peers
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
@@ -20,13 +22,13 @@ type stranger struct {
 	name         wire.Producer
 	key          ident.Key // zero until a genuine header has shown it
 	since, heard env.Time  // its first report and its latest
-	reports      []report
+	reports      []Report
 }
 
-// report is a peer's head of a stranger.
-type report struct {
-	row   *Row
-	head  wire.Head
+// Report is a peer's head of a stranger.
+type Report struct {
+	Row   *Row
+	Head  wire.Head
 	heard env.Time
 }
 
@@ -37,9 +39,8 @@ func (u unlisted) find(name wire.Producer) *stranger {
 	return nil
 }
 
-// noteUnlisted takes the head of a producer that is not listed here.
-func (tb *Table) noteUnlisted(r *Row, h wire.Head) {
-	tb.endings.SeekExcluded(r, h)
+// NoteUnlisted takes the head of a producer that is not listed here.
+func (tb *Table) NoteUnlisted(r *Row, h wire.Head) {
 	list, own := &tb.unlisted, tb.logs.Find(h.Producer)
 	if h.Closed {
 		list = &tb.departed
@@ -61,31 +62,33 @@ func (tb *Table) noteUnlisted(r *Row, h wire.Head) {
 		}
 	}
 	s.heard = r.Heard
-	s.reports = append(slices.DeleteFunc(s.reports, func(old report) bool { return old.row == r }), report{r, h, r.Heard})
+	s.reports = append(slices.DeleteFunc(s.reports, func(old Report) bool { return old.Row == r }), Report{r, h, r.Heard})
 	if s.key == (ident.Key{}) {
 		tb.node.Uplink.Send(r.Peer, wire.Control, &wire.List{Producer: s.name, Spans: []wire.Span{{First: h.Top, Last: h.Top}}})
 	}
 	tb.node.ReviewWithin(local.ReviewEvery)
 }
 
-// Identify takes a peer's headers of an unlisted producer. They show its key, or if that is known, which blocks the node goes without.
-func (tb *Table) Identify(from *peer.Peer, m *wire.Headers) {
+// Identify takes a peer's headers of an unlisted producer, which show its key. If the node has a log of that and the peer's
+// budget allows, it returns the log: the headers then show which blocks the node goes without.
+func (tb *Table) Identify(from *peer.Peer, m *wire.Headers) *logs.Log {
 	s, own := tb.unlisted.find(m.Producer), tb.logs.Find(m.Producer)
 	if other := tb.departed.find(m.Producer); s == nil || other != nil && s.key != (ident.Key{}) {
 		s = other
 	}
 	switch {
 	case own != nil && tb.node.Charge(from, local.RequestCost):
-		tb.endings.NoteExcluded(own, from, m.Entries)
 		if s != nil {
 			s.key = own.Key
 		}
+		return own
 	case s != nil && s.key != ident.Key{}:
 	case s == nil || len(m.Entries) == 0 || !tb.node.Charge(from, local.RequestCost):
 		tb.node.Env.Count("drop_headers_unwelcome")
 	case wire.ProducerOf(m.Entries[0].Header.Producer) == s.name && tb.node.GenuineFrom(from, &m.Entries[0].Header):
 		s.key = m.Entries[0].Header.Producer
 	}
+	return nil
 }
 
 // ReviewUnlisted drops the reports that no longer stand.
@@ -96,24 +99,9 @@ func (tb *Table) ReviewUnlisted() {
 
 func (tb *Table) dropOutdated(list *unlisted) {
 	*list = slices.DeleteFunc(*list, func(s *stranger) bool {
-		s.reports = slices.DeleteFunc(s.reports, func(r report) bool { return r.row.State == Dropped || r.heard < r.row.AsOf })
+		s.reports = slices.DeleteFunc(s.reports, func(r Report) bool { return r.Row.State == Dropped || r.heard < r.Row.AsOf })
 		return len(s.reports) == 0 && tb.node.Now()-s.heard > local.FreshFor // since must outlast the emptying of the table
 	})
-}
-
-// AdoptListed turns the reports of producers that have joined the lists into claims.
-func (tb *Table) AdoptListed() {
-	tb.ReviewUnlisted()
-	adopt := func(s *stranger) bool {
-		_, listed := tb.logs.Listed(s.name)
-		for _, r := range s.reports {
-			if listed {
-				tb.noteHead(r.row, r.head, true)
-			}
-		}
-		return listed
-	}
-	tb.unlisted, tb.departed = slices.DeleteFunc(tb.unlisted, adopt), slices.DeleteFunc(tb.departed, adopt)
 }
 
 // settled reports whether a peer has long held a stranger's block that this node lacks.
@@ -129,7 +117,7 @@ func (tb *Table) UnlistedKeys() []ident.Key { return tb.keysOf(&tb.unlisted) }
 func (tb *Table) keysOf(list *unlisted) (keys []ident.Key) {
 	tb.dropOutdated(list)
 	for _, s := range *list {
-		if s.key != (ident.Key{}) && local.Count(s.reports, func(r report) bool { return r.row.Chosen }) >= max(1, min(2, tb.Count((*Row).HasSay))) {
+		if s.key != (ident.Key{}) && local.Count(s.reports, func(r Report) bool { return r.Row.Chosen }) >= max(1, min(2, tb.Count((*Row).HasSay))) {
 			keys = append(keys, s.key)
 		}
 	}
@@ -143,27 +131,48 @@ func (tb *Table) AnyUnlisted() bool { return len(tb.unlisted) > 0 }
 func (tb *Table) Reported(name wire.Producer) bool { return tb.unlisted.find(name) != nil }
 
 // LikelyUnlisted returns the unlisted producers of which a share of the peers hold blocks.
-func (tb *Table) LikelyUnlisted(enough quorum.Share) (likely []Lag) {
+func (tb *Table) LikelyUnlisted(enough quorum.Share) (likely []ident.Key) {
 	for _, s := range tb.unlisted { // whether or not they have held its block for long
-		if enough(local.Count(s.reports, func(r report) bool { return r.row.HasSay() }), tb.Count((*Row).HasSay)) {
-			likely = append(likely, Lag{Producer: s.key})
+		if enough(local.Count(s.reports, func(r Report) bool { return r.Row.HasSay() }), tb.Count((*Row).HasSay)) {
+			likely = append(likely, s.key)
 		}
 	}
 	return likely
 }
 
-// ReportUnlisted turns the claims on producers that have left the lists into reports. What the node has awaited of them is no news.
-func (tb *Table) ReportUnlisted() {
-	for _, l := range tb.claimed {
-		if !l.Unlisted {
-			continue
+// TakeListed removes and returns the reports of the producers that have joined the lists.
+func (tb *Table) TakeListed() (reports []Report) {
+	tb.ReviewUnlisted()
+	take := func(s *stranger) bool {
+		_, listed := tb.logs.Listed(s.name)
+		if listed {
+			reports = append(reports, s.reports...)
 		}
-		for _, cl := range tb.Claims(l) {
-			tb.noteUnlisted(cl.Row, cl.Head)
-		}
-		for _, w := range tb.wants.Of(l) {
-			if s := tb.unlisted.find(l.Name); s != nil && w.Owed() {
-				s.since = min(s.since, w.Noted)
+		return listed
+	}
+	tb.unlisted, tb.departed = slices.DeleteFunc(tb.unlisted, take), slices.DeleteFunc(tb.departed, take)
+	return reports
+}
+
+// Backdate has an unlisted producer count as reported since a time, if it is reported.
+func (tb *Table) Backdate(name wire.Producer, since env.Time) {
+	if s := tb.unlisted.find(name); s != nil {
+		s.since = min(s.since, since)
+	}
+}
+
+// Holders counts those of some rows whose peers have long held a block that the node lacks.
+type Holders func(among func(*Row) bool) int
+
+// Unlisted yields the unlisted producers that most listed nodes do not deny. A key is zero until a header has shown it.
+func (tb *Table) Unlisted() iter.Seq2[ident.Key, Holders] {
+	return func(yield func(ident.Key, Holders) bool) {
+		for _, s := range tb.unlisted {
+			holders := func(among func(*Row) bool) int {
+				return local.Count(s.reports, func(r Report) bool { return among(r.Row) && tb.settled(s, r.Head) })
+			}
+			if !tb.MostListed(s.denies) && !yield(s.key, holders) {
+				return
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-package heads
+package peers
 
 import (
 	"slices"
@@ -78,54 +78,10 @@ func (tb *Table) PlausibleAge(l *logs.Log, from *peer.Peer, seq uint64, age time
 	return i >= 0 && (age <= 2*tb.node.Store.Window() || tb.Claims(l)[i].Start != seq)
 }
 
-// firstClaimed returns the lowest number that the node lacks and a chosen peer may hold, or zero. A claim
-// stands while its peer answers, however its requests fare.
-func (tb *Table) firstClaimed(l *logs.Log, cl *Claim) uint64 {
-	r, next := cl.Row, max(l.Through+1, tb.First(cl))
-	for ; ; next++ {
-		if held, found := tb.node.Store.RangeFrom(l.Key, next); found && held.First <= next {
-			next = held.Last + 1
-		}
-		if !cl.Passes || !tb.wants.SoughtInVain(l, next, local.GoneAfter) { // the peer has only the header of such a one
-			break
-		}
-	}
-	switch {
-	case !r.HasSay() && (!r.Chosen || tb.node.Now()-r.Peer.Heard > local.FreshFor):
-		return 0
-	case next <= cl.Through:
-		return next
-	case cl.Gapped && !cl.Exhausted():
-		return max(next, cl.Through+2)
-	}
-	return 0
-}
-
-// HolderOfHole returns a chosen peer that may hold the next block of a history, or nil.
-func (tb *Table) HolderOfHole(l *logs.Log) *peer.Peer {
-	for _, cl := range tb.Claims(l) {
-		if next := l.Through + 1; tb.firstClaimed(l, cl) == next && next <= cl.Top {
-			return cl.Row.Peer
-		}
-	}
-	return nil
-}
-
-// UnclaimedThrough returns the number up to which no chosen peer claims a block that the node lacks.
-func (tb *Table) UnclaimedThrough(l *logs.Log) uint64 {
-	last := l.Top
-	for _, cl := range tb.Claims(l) {
-		if first := tb.firstClaimed(l, cl); first != 0 {
-			last = min(last, first-1)
-		}
-	}
-	return last
-}
-
 // Unproven reports whether a peer claims a higher header than the node has, or another version of the highest, and may still show it.
 func (tb *Table) Unproven(l *logs.Log) bool {
 	return slices.ContainsFunc(tb.Claims(l), func(cl *Claim) bool {
-		return cl.Row.HasSay() && cl.Open && (cl.target > l.Top || l.OtherTip(&cl.Head))
+		return cl.Row.HasSay() && cl.Open && (cl.Target > l.Top || l.OtherTip(&cl.Head))
 	})
 }
 
@@ -164,4 +120,9 @@ func (tb *Table) OtherHolder(l *logs.Log, seq uint64, not ident.Key) *peer.Peer 
 		}
 	}
 	return tb.node.Pick(holders)
+}
+
+// StartHeardAll reports whether the present start has tried every peer that it waits for.
+func (tb *Table) StartHeardAll() bool {
+	return tb.node.Sync.WaitOver(tb.node.Now()) || tb.node.Table.Joined() && tb.Count((*Row).Untried) == 0
 }

@@ -1,14 +1,10 @@
-package history
+package logs
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/heads"
-	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -48,10 +44,10 @@ type skips struct {
 	inTurn []*skip
 }
 
-func (bs *Bases) loadSkips() {
-	bs.skips.byKey = map[ident.Key]*skip{}
-	for _, stored := range bs.node.Store.Skips(bs.node.Now()) {
-		bs.skips.add(stored)
+func (ls *Set) loadSkips() {
+	ls.skips.byKey = map[ident.Key]*skip{}
+	for _, stored := range ls.node.Store.Skips(ls.node.Now()) {
+		ls.skips.add(stored)
 	}
 }
 
@@ -64,84 +60,67 @@ func (all *skips) add(blocks store.Skip) {
 }
 
 // skipOf returns a producer's skip if its deadline has not passed, or nil.
-func (bs *Bases) skipOf(key ident.Key) *skip {
-	if s := bs.skips.byKey[key]; s != nil && bs.node.Now() < s.Deadline {
+func (ls *Set) skipOf(key ident.Key) *skip {
+	if s := ls.skips.byKey[key]; s != nil && ls.node.Now() < s.Deadline {
 		return s
 	}
 	return nil
 }
 
+// SkipOf returns the blocks of a producer that the node has given up on within the last window, or nil.
+func (ls *Set) SkipOf(key ident.Key) *store.Skip {
+	if s := ls.skipOf(key); s != nil {
+		return &s.Skip
+	}
+	return nil
+}
+
+// NoteSkip replaces a producer's skip. It is written with the log's next base.
+func (ls *Set) NoteSkip(blocks store.Skip) { ls.skips.add(blocks) }
+
 // SkippedTo reports whether a history has lately been made to begin at a number, by something else than expiry.
 // That holds for a lower number too, if the node has since fetched the last of the skipped blocks.
-func (bs *Bases) SkippedTo(l *logs.Log, first uint64) bool {
-	s := bs.skipOf(l.Key)
+func (ls *Set) SkippedTo(l *Log, first uint64) bool {
+	s := ls.skipOf(l.Key)
 	return s != nil && first <= s.Last+1
 }
 
-// noteSkip runs before a log's base moves, on peers' word, over the blocks up to a number. The skip is written with
-// that base. A new store passes over history as a rule, so it notes one only if all who agree have skipped too.
-// The same goes for a key that it lists after the start.
-func (bs *Bases) noteSkip(l *logs.Log, last uint64) {
-	o := bs.origins.Of(l)
-	expired := slices.ContainsFunc(bs.heads.Claims(l), func(cl *heads.Claim) bool {
-		return cl.Row.HasSay() && bs.heads.First(cl) > last && !cl.Skipped
-	})
-	newlyListed := l.Through == 0 && bs.checkpoint.locating
-	if (!bs.node.Store.Begun() || newlyListed) && expired {
-		return
-	}
-	first, earlier := l.Through+1, bs.skipOf(l.Key)
-	var checkpoint uint64
-	if earlier != nil {
-		checkpoint = earlier.Checkpoint
-	}
-	if earlier != nil && earlier.First <= earlier.Last {
-		first = earlier.First
-	} else if p := o.proposal; p != nil && !p.Stored && p.Standing == Checking && p.Seq <= last {
-		first, checkpoint = max(first, p.Seq+1), p.Seq // it is outrun, and the operator wants no earlier block
-	}
-	bs.skips.add(store.Skip{
-		Producer: l.Key, First: first, Last: last, Deadline: bs.node.Now() + bs.node.Store.Window(),
-		Expired: expired && (earlier == nil || earlier.Expired), Checkpoint: checkpoint,
-	})
-}
-
-// noteCheckpointed is noteSkip for the node's own checkpoint. That skip has no blocks to seek.
-func (bs *Bases) noteCheckpointed(l *logs.Log, last uint64) {
-	bs.skips.add(store.Skip{Producer: l.Key, First: last + 1, Last: last, Deadline: bs.node.Now() + bs.node.Store.Window(), Checkpoint: last})
+// NoteCheckpointed notes a skip up to the node's own checkpoint. It has no blocks to seek.
+func (ls *Set) NoteCheckpointed(l *Log, last uint64) {
+	ls.skips.add(store.Skip{Producer: l.Key, First: last + 1, Last: last, Deadline: ls.node.Now() + ls.node.Store.Window(), Checkpoint: last})
 }
 
 // ReclaimFrom has the skipped blocks from a number on sought, though a checkpoint spared them. Above a fork only their
 // headers show which side of it a reader has had, and unconfirmed ones need replicas.
-func (bs *Bases) ReclaimFrom(l *logs.Log, first uint64) {
-	switch s := bs.skipOf(l.Key); {
+func (ls *Set) ReclaimFrom(l *Log, first uint64) {
+	switch s := ls.skipOf(l.Key); {
 	case s == nil || first >= s.First:
 	case s.First <= s.Last: // it has its turn already
 		s.First, s.Last, s.probe = first, l.Base-1, probe{}
 	default:
-		bs.skips.add(store.Skip{Producer: l.Key, First: first, Last: l.Base - 1, Deadline: s.Deadline, Checkpoint: s.Checkpoint})
+		ls.skips.add(store.Skip{Producer: l.Key, First: first, Last: l.Base - 1, Deadline: s.Deadline, Checkpoint: s.Checkpoint})
 	}
 }
 
 // TurnSkips runs each tick. A skip for which streams wait keeps its turn.
-func (bs *Bases) TurnSkips() {
-	all := &bs.skips
-	asked := min(len(all.inTurn), heads.MaxListed)
+func (ls *Set) TurnSkips() {
+	all := &ls.skips
+	asked := min(len(all.inTurn), local.MaxListed)
 	var awaited []*skip
 	for _, s := range all.inTurn[:asked] {
 		switch {
-		case bs.skipOf(s.Producer) != s:
+		case ls.skipOf(s.Producer) != s:
 		case s.First > s.Last:
-			bs.node.Store.NoteSkipSearched(s.Producer)
-		case bs.node.Store.AwaitsSkipSearch(s.Producer):
+			ls.node.Store.NoteSkipSearched(s.Producer)
+		case ls.node.Store.AwaitsSkipSearch(s.Producer):
 			awaited = append(awaited, s)
-			if bs.probe(s) {
-				bs.node.Store.NoteSkipSearched(s.Producer)
+			if ls.probe(s) {
+				ls.node.Store.NoteSkipSearched(s.Producer)
 			}
 		default:
 			all.inTurn = append(all.inTurn, s)
-			if bs.node.Table.BehindSentries() {
-				bs.probe(s)
+			if ls.node.Table.BehindSentries() {
+				ls.probe(s)
 			}
 		}
 	}
@@ -150,14 +129,14 @@ func (bs *Bases) TurnSkips() {
 }
 
 // Reclaim seeks the skipped blocks that a chosen peer has inside its window, as it would for a stream.
-func (bs *Bases) Reclaim(l *logs.Log, r *heads.Row, h wire.Head) {
-	s, now := bs.skipOf(l.Key), bs.node.Now()
-	if s == nil || !r.Chosen {
+func (ls *Set) Reclaim(l *Log, h wire.Head) {
+	s, now := ls.skipOf(l.Key), ls.node.Now()
+	if s == nil {
 		return
 	}
 	first := max(s.First, h.Start)
 	lacking := first
-	if held, found := bs.node.Store.RangeFrom(l.Key, first); found && held.First <= first {
+	if held, found := ls.node.Store.RangeFrom(l.Key, first); found && held.First <= first {
 		lacking = held.Last + 1
 	}
 	switch {
@@ -165,40 +144,40 @@ func (bs *Bases) Reclaim(l *logs.Log, r *heads.Row, h wire.Head) {
 	case lacking > s.Last:
 		s.Last = first - 1 // once they are pruned, they must not be fetched again
 	case lacking == s.soughtFrom && now-s.sought < local.GoneAfter:
-	case lacking <= h.Through && bs.node.Store.Leases.FetchedOnRequest(l.Key, lacking):
+	case lacking <= h.Through && ls.node.Store.Leases.FetchedOnRequest(l.Key, lacking):
 		s.sought, s.soughtFrom = now, lacking
-		bs.node.Store.Leases.Want(bs.node.Store.Leases.NewAsker(), l.Key, lacking)
+		ls.node.Store.Leases.Want(ls.node.Store.Leases.NewAsker(), l.Key, lacking)
 	}
 }
 
 // probe has skipped blocks fetched that no head shows: a sentry's cannot show what lies below its own base, and a holder
 // may be no contact. It goes down from the last in steps that double, and ends at a block that is past the window.
 // It reports whether the search has ended, for good or until it is due again.
-func (bs *Bases) probe(s *skip) (ended bool) {
-	l, p, now := bs.logs.Of(s.Producer), &s.probe, bs.node.Now()
+func (ls *Set) probe(s *skip) (ended bool) {
+	l, p, now := ls.Of(s.Producer), &s.probe, ls.node.Now()
 	if p.done || now < p.due || l == nil {
 		return true
-	} else if !bs.node.Store.Leases.FetchedOnRequest(s.Producer, s.Last) {
+	} else if !ls.node.Store.Leases.FetchedOnRequest(s.Producer, s.Last) {
 		return false
 	}
 	p.first = cmp.Or(p.first, s.Last)
 	if p.asker == 0 {
-		p.asker = bs.node.Store.Leases.NewAsker()
+		p.asker = ls.node.Store.Leases.NewAsker()
 	}
 	for seq := p.first; seq <= s.Last; {
-		if held, found := bs.node.Store.RangeFrom(s.Producer, seq); found && held.First <= seq {
+		if held, found := ls.node.Store.RangeFrom(s.Producer, seq); found && held.First <= seq {
 			seq = held.Last + 1
 			continue
 		}
-		last, gone := bs.node.Store.Leases.Want(p.asker, s.Producer, seq)
+		last, gone := ls.node.Store.Leases.Want(p.asker, s.Producer, seq)
 		if !gone {
 			return false
 		}
 		seq = last + 1
 	}
-	held, found := bs.node.Store.RangeFrom(s.Producer, p.first)
+	held, found := ls.node.Store.RangeFrom(s.Producer, p.first)
 	switch {
-	case found && held.First <= s.Last && !bs.logs.InWindow(l, max(held.First, p.first)):
+	case found && held.First <= s.Last && !ls.InWindow(l, max(held.First, p.first)):
 		p.done = true
 	case !found || held.First > p.first: // its holders may be out of reach
 		p.pause = min(max(2*p.pause, local.AnswerWait), longestProbePause)
@@ -206,27 +185,24 @@ func (bs *Bases) probe(s *skip) (ended bool) {
 	case p.first <= s.First:
 		p.done = true
 	default:
-		p.first -= min(p.first-s.First, max(intake.NextInLine, s.Last+1-p.first))
+		p.first -= min(p.first-s.First, max(local.NextInLine, s.Last+1-p.first))
 		return false
 	}
 	return true
 }
 
 // HasSkip reports whether the node has given up on some of a producer's blocks within the last window.
-func (bs *Bases) HasSkip(l *logs.Log) bool { return bs.skipOf(l.Key) != nil }
+func (ls *Set) HasSkip(l *Log) bool { return ls.skipOf(l.Key) != nil }
 
 // Expired reports whether a number lies below the base, and below all that the node has lately skipped. Under its checkpoint none does.
-func (bs *Bases) Expired(l *logs.Log, seq uint64) bool {
-	s := bs.skipOf(l.Key)
+func (ls *Set) Expired(l *Log, seq uint64) bool {
+	s := ls.skipOf(l.Key)
 	return seq < l.Base && (s == nil || seq < s.First && s.First <= s.Last)
 }
 
-// Skipped returns those blocks, if HasSkip.
-func (bs *Bases) Skipped(l *logs.Log) store.Skip { return bs.skipOf(l.Key).Skip }
-
 // SkipsInTurn returns the producers whose skipped blocks are to be asked about now.
-func (bs *Bases) SkipsInTurn() (names []wire.Producer) {
-	for _, s := range bs.skips.inTurn[:min(len(bs.skips.inTurn), heads.MaxListed)] {
+func (ls *Set) SkipsInTurn() (names []wire.Producer) {
+	for _, s := range ls.skips.inTurn[:min(len(ls.skips.inTurn), local.MaxListed)] {
 		names = append(names, s.name)
 	}
 	return names

@@ -1,11 +1,10 @@
-package history
+package endings
 
 import (
 	"cmp"
 	"maps"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/mesh/ask"
@@ -231,8 +230,8 @@ func (es *Endings) askDown(l *logs.Log, g *guide, also uint64) {
 	es.node.Env.Rand.Shuffle(len(tops), func(i, j int) { tops[i], tops[j] = tops[j], tops[i] })
 	tops = tops[:min(len(tops), branchesPerList)]
 	var spans []wire.Span
-	const step = local.MaxEntries / intake.MaxSpans
-	for i := range intake.MaxSpans {
+	const step = local.MaxEntries / local.MaxSpans
+	for i := range local.MaxSpans {
 		if top := &tops[i%len(tops)]; *top >= lowest {
 			spans = append(spans, wire.Span{First: max(lowest+step-1, *top) - step + 1, Last: *top})
 			*top = spans[len(spans)-1].First - 1

@@ -1,4 +1,4 @@
-package history
+package endings
 
 import (
 	"cmp"

@@ -1,4 +1,4 @@
-package heads
+package peers
 
 import (
 	"slices"
@@ -17,9 +17,15 @@ func (tb *Table) Trusted(r *Row) bool { return tb.node.Trust.Trusts(r.Peer.Key) 
 
 // AnyOf reports whether one of a node's rows matches. Those that sentries have relayed count too.
 func (tb *Table) AnyOf(key ident.Key, match func(*Row) bool) bool {
-	return slices.ContainsFunc(tb.rows, func(r *Row) bool { return r.Peer.Key == key && match(r) }) ||
-		slices.ContainsFunc(tb.relayed, func(w *Relayed) bool { return w.Peer.Key == key && match(&w.Row) })
+	matches := func(r *Row) bool { return r.Peer.Key == key && match(r) }
+	return slices.ContainsFunc(tb.rows, matches) || slices.ContainsFunc(tb.relayed, matches)
 }
+
+// AddRelayed enters a row for a trusted node whose answers sentries relay. Only AnyOf reads it.
+func (tb *Table) AddRelayed(r *Row) { tb.relayed = append(tb.relayed, r) }
+
+// ForgetRelayed drops all such rows.
+func (tb *Table) ForgetRelayed() { tb.relayed = nil }
 
 // AllAnswered reports whether each of some nodes has answered an exchange to its end.
 func (tb *Table) AllAnswered(keys []ident.Key) bool {
@@ -36,7 +42,7 @@ func (tb *Table) MostListed(has func(*Row) bool) bool {
 
 // denies reports whether a row's peer is ready without an unlisted producer's blocks.
 func (s *stranger) denies(r *Row) bool {
-	return r.Vouches() && !slices.ContainsFunc(s.reports, func(told report) bool { return told.row == r })
+	return r.Vouches() && !slices.ContainsFunc(s.reports, func(told Report) bool { return told.Row == r })
 }
 
 // disputesUnlisted reports whether many peers report an unlisted producer that a listed node denies. Anybody can
@@ -50,7 +56,6 @@ func (tb *Table) disputesUnlisted() bool {
 
 // reviewTrusted goes on with the questions to trusted nodes.
 func (tb *Table) reviewTrusted() {
-	tb.reviewRelayed()
 	if tb.node.Sync.Starting() {
 		return
 	}
@@ -96,11 +101,6 @@ func (tb *Table) FollowTrusted() {
 	}
 }
 
-// dueOutOfTurn reports whether a claim is a trusted node's, and has gone without a List for a tick. Other peers could hold every slot.
-func (tb *Table) dueOutOfTurn(cl *Claim) bool {
-	return tb.node.Now()-cl.asked >= local.TickEvery && tb.Trusted(cl.Row)
-}
-
 // heldByTrusted is HeldByMost by the word of two trusted nodes, or of the only one.
 func (tb *Table) heldByTrusted(l *logs.Log, through func(*Claim) uint64) uint64 {
 	held := tb.claimedBy(l, func(r *Row) bool { return r.HasSay() && tb.Trusted(r) }, through)
@@ -109,14 +109,4 @@ func (tb *Table) heldByTrusted(l *logs.Log, through func(*Claim) uint64) uint64 
 	}
 	seconded, _ := quorum.Highest(held, min(local.Seconded, len(tb.node.TrustedKeys())))
 	return seconded
-}
-
-// HasOpenClaimOn reports whether a row's peer may have blocks of a producer that the node has yet to save.
-func (tb *Table) HasOpenClaimOn(l *logs.Log, r *Row) bool {
-	if cl := tb.claimOf(l, r); cl != nil {
-		return cl.Open
-	}
-	return slices.ContainsFunc(tb.relayed, func(w *Relayed) bool {
-		return r == &w.Row && slices.ContainsFunc(w.Named, func(n Named) bool { return n.Log == l })
-	})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
-	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
@@ -56,28 +55,6 @@ func TestSiblingsWhoseFingerprintsCancelOutSpreadFromBelowTheTop(t *testing.T) {
 	w.run(15 * time.Second)
 	w.isolate()
 	w.spread(a, b)
-}
-
-func TestAPeerThatKnowsNoSaltsGetsAForkAndThenAgrees(t *testing.T) {
-	t.Parallel()
-	w := relayWorld(t)
-	old := w.nodes[1]
-	for i, p := range old.peers {
-		p.Abilities.Features, w.nodes[i].peers[old.index].Abilities.Features = 0, 0
-	}
-	w.isolate(old.index)
-	branches := append(old.branch(nil, 2), w.nodes[2].branch(nil, 3)...)
-	w.run(15 * time.Second)
-	w.isolate()
-	w.spread(branches...)
-	w.run(5 * time.Second)
-	old.alter = func(m wire.Message) wire.Message {
-		if heads, ok := m.(*wire.Heads); ok && len(heads.Heads) > 0 || m.Type() == wire.TypeList {
-			t.Errorf("it has the same as its peers, and sends %+v", m)
-		}
-		return m
-	}
-	w.run(10 * time.Second)
 }
 
 // lookalikes returns two bodies for a block after a body, whose lineages begin with the same 32 bits.

@@ -109,16 +109,16 @@ func TestEveryReplacementOfAKeyAtSixteenSitesIsHandedOver(t *testing.T) {
 	replaceAtSites(t, 16)
 }
 
-func TestAnEarlierReleaseIsToldThatMoreVersionsThanItTakesAreAFullSet(t *testing.T) {
+func TestAPlainPrintShowsACrowdedNumberAsAFullSet(t *testing.T) {
 	t.Parallel()
 	w := replaceAtSites(t, 4)
-	n, old, told := w.nodes[4], w.nodes[5], false
-	n.peers[old.index].Abilities.Features = 0
+	n, asker, told := w.nodes[4], w.nodes[5], false
 	n.alter = func(m wire.Message) wire.Message {
 		heads, ok := m.(*wire.Heads)
 		told = told || ok && len(heads.Heads) > 0 && heads.Heads[0].Tip == uint32(logs.Mix(1))
 		return m
 	}
+	n.receive(asker, &wire.Digest{Nonce: 0})
 	w.until(time.Minute, "a head has the fingerprint of a full set", func() bool { return told })
 }
 

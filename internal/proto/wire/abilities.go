@@ -4,7 +4,7 @@ package wire
 // message type of its own. A bit is never used twice.
 type Features uint32
 
-// SaltedPrints says that the node salts the fingerprints in a Digest, a List and their answers with the nonce, if its peer does too.
+// SaltedPrints says that the node salts the fingerprints in a Digest, a List and their answers with the nonce. Every peer does.
 const SaltedPrints Features = 1 << 0
 
 // PassedBlocks says that the node knows of blocks that are passed by their headers: it reads Head.Passes, Entry.Passed and

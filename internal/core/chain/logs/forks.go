@@ -183,7 +183,7 @@ func full(versions []*block.Header) bool {
 	return len(versions) >= store.MaxVersions && differ(versions)
 }
 
-// crowded reports whether versions are full to a node of an earlier release.
+// crowded reports whether versions count as a full set in a plain print, and as the end of a branch. Peers must agree on both.
 func crowded(versions []*block.Header) bool { return len(versions) >= SpreadByAll && differ(versions) }
 
 // ForkSums returns what a List says of the forks from a number on.

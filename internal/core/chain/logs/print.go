@@ -7,24 +7,15 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/block"
-	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // Print stands for some versions, or with its zero value for none. The wire has 32 bits for it, and a key could search for
 // versions that agree in any fixed 32. So each question draws them from a hash with a salt of its own.
 type Print struct {
-	wide  [16]byte
-	plain uint32 // for peers that know no salts
-}
-
-// SaltFor returns the salt of a question to or from a peer, and of its answer. Zero is none.
-func SaltFor(p *peer.Peer, nonce uint32) uint32 {
-	if p.Abilities.Has(wire.SaltedPrints) {
-		return nonce
-	}
-	return 0
+	wide [16]byte
+	// plain is sent for a nonce of zero. It is also hashed into each log's state, so it cannot go while 977975b4 is a peer.
+	plain uint32
 }
 
 // With returns the print as the wire has it.

@@ -75,7 +75,7 @@ func (tb *Table) sendQuery(r *Row, q query) *ask.Pending {
 		Tries: digestTries, Patience: r.Patience(),
 		Send: func() {
 			all := tb.node.Sync.Starting() || tb.node.Now() < max(tb.kept, tb.compareAll)
-			sums := tb.logs.SumsOf(q.names, all, logs.SaltFor(r.Peer, q.nonce))
+			sums := tb.logs.SumsOf(q.names, all, q.nonce)
 			tb.node.Uplink.Send(r.Peer, wire.Control, &wire.Digest{
 				Nonce: q.nonce, Range: q.names, All: all, Sums: tb.withSkips(q.names, sums), Errand: tb.keys.ErrandOf(), Doubt: r.doubt,
 				WithinMillis: uint16(tb.memory.LastCallFor(r).Milliseconds()),
@@ -111,7 +111,7 @@ func (tb *Table) TakeAnswer(from *peer.Peer, m *wire.Heads) (_ Answer, awaited b
 		return Answer{}, false
 	}
 	tb.node.Asker.Deliver(from, m)
-	m = salted(m, logs.SaltFor(from, m.Nonce))
+	m = salted(m, m.Nonce)
 	names := r.queries[at].names
 	r.queries = slices.Delete(r.queries, at, at+1)
 	r.State, r.Heard, r.unready, r.hint = Asking, tb.node.Now(), r.unready || !m.Ready, r.hint || tb.logs.Ahead(names, m)
@@ -304,7 +304,7 @@ func (tb *Table) RequestHeaders(l *logs.Log, of *peer.Peer, nonce uint32, spans 
 		} else if i := slices.IndexFunc(tb.Claims(l), func(cl *Claim) bool { return cl.Row.Peer == of }); i >= 0 {
 			from = max(from, tb.Claims(l)[i].Base)
 		}
-		m.Held = tb.logs.ForkSums(l, from, logs.SaltFor(of, nonce))
+		m.Held = tb.logs.ForkSums(l, from, nonce)
 	}
 	if len(spans) > 0 || forks {
 		tb.node.Uplink.Send(of, wire.Control, m)

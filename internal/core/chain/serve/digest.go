@@ -27,7 +27,7 @@ func (sr *Server) OnDigest(from *peer.Peer, m *wire.Digest) {
 	reply.PeersLost, reply.Outnumbered = sr.memory.PeersLost(), sr.memory.Outnumbered() || m.Doubt && sr.node.Sync.Ready() && sr.memory.MayBeOutnumbered()
 	reply.Trails, reply.NotSaving = sr.readiness.Trails(), sr.readiness.NotSaving()
 	reply.Unsure = m.WithinMillis != 0 && sr.node.Sync.Ready() && sr.memory.UnsureWithin(time.Duration(m.WithinMillis)*time.Millisecond)
-	sr.addHeads(reply, m, &from.Abilities, logs.SaltFor(from, m.Nonce), wire.MaxMessage, func(l *logs.Log) bool { return signsFor(from, m, l) })
+	sr.addHeads(reply, m, &from.Abilities, m.Nonce, wire.MaxMessage, func(l *logs.Log) bool { return signsFor(from, m, l) })
 	sr.node.Answer(from, reply)
 	// A peer that is shown a hole for a passed block does not list it if it has the same hole. Only its head tells that it is owed the body.
 	holed := func(h wire.Head) bool { return h.Gapped && h.Through < sr.logs.Find(h.Producer).Through }

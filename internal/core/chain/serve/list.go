@@ -6,7 +6,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -39,7 +38,7 @@ func (sr *Server) AnswerList(from *peer.Peer, m *wire.List) {
 	}
 	entries := sr.list(from, m, limit)
 	if l := sr.logs.Find(m.Producer); l != nil && m.Forks { // with room of their own, or the spans could shut them out
-		differing := sr.logs.DifferingForks(l, m.Held, logs.SaltFor(from, m.Nonce))
+		differing := sr.logs.DifferingForks(l, m.Held, m.Nonce)
 		entries = append(entries, sr.list(from, &wire.List{Producer: m.Producer, Spans: differing}, limit)...)
 	}
 	var messages []wire.Message

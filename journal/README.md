@@ -128,6 +128,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [one-release-back](one-release-back.md) | refusing older peers, and what went with them |
 | [addresses-that-move](addresses-that-move.md) | VPNs, stale flows, names that hang, reserved ranges, Kubernetes, and files that users write |
 | [transport](transport.md) | Noise sessions over one UDP port |
+| [thin-tables](thin-tables.md) | half the sessions: cells sized by their work, and places for guests |
+| [one-budget](one-budget.md) | pings that shrink as loss rises, and news that rides on other datagrams |
 | [routing-table](routing-table.md) | the table's shape, and five tries at detecting NAT |
 | [finding-peers](finding-peers.md) | calling lost peers, joining past the dead, and partitions that work one way |
 | [port-mapping](port-mapping.md) | asking the router for a port |
@@ -272,6 +274,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `votes-own-rules` | `5dc46028` | [votes-loud-voter](votes-loud-voter.md) |
 | `wake-ups-switches` | `5651531b` | [wake-ups](wake-ups.md) |
 | `starved-timer-slack` | `03415b23` | [real-machines](real-machines.md) |
+| `sample-over-the-network` | `c4360980` | [thin-tables](thin-tables.md) |
 | `throttled-pings-and-roll-call` | `35a5fa8c` | [restart-of-a-machine](restart-of-a-machine.md) |
 | `starved-one-processor`, `whole-vote-writes` | `34439722` | [storm-cpu](storm-cpu.md) |
 | `five-thousand-voters` | `1ef3742d` | [storm-cpu](storm-cpu.md) |

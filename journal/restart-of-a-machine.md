@@ -47,7 +47,7 @@ We expected a start's bookkeeping, which walks a table of a thousand peers and w
 We should have profiled first.
 
 The exchange now comes from CIRCL, with the same bytes on the wire. `BenchmarkHandshake`, for both ends, fell from 1,037, 899 and 916 µs to 466, 419 and 453, in turn on a busy machine.
-Keeping the standard library's key objects would have removed the waste alone, but Noise passes keys as bytes, so that needs a cache of secrets. The simulator still charges the old price.
+Keeping the standard library's key objects would have removed the waste alone, but Noise passes keys as bytes, so that needs a cache of secrets.
 
 ## Not built
 
@@ -58,3 +58,26 @@ Resuming a session from a stored secret would need no key exchange at all. It gi
 With all of these, [ten machines of 125 lost power](proof.md#the-causes-of-the-misses). Their median nodes caught up in 4.4 to 8.5 s, and promise 5 held. The cheaper exchange had no real run by itself.
 
 Pacing routine pings by the queueing delay too might end the storm of pings on shared links with shallow queues. Its one simulation of 2,000 nodes was stopped unfinished, after 38 core-minutes, so we have no result.
+
+## What is left
+
+The exchange was [left out for a time](carried-over.md), and then taken. In turn with the release, the benchmark took 613, 705 and 713 µs against 1,628, 1,608 and 1,602. So the simulator charges 150 µs in place of 350.
+What remains is three exchanges, a key and a signature at each end. With [thin tables](thin-tables.md) a node also has half as many peers to meet.
+
+MF
+
+`TestNodesThatShareASlowMachineAreInTimeAfterItsRestart` **still fails**: its last block comes after 13 s. It has 40 nodes, so all are neighbours and thin tables save nothing.
+It failed with handshakes that cost nothing, too. We summed the simulator's charges on the slow machine, whose two cores have 20 s in the 10 s after the restart:
+
+| work | at first, s | now, s |
+| --- | --- | --- |
+| Key exchanges | 3.2 | 1.3 |
+| The packets of handshakes | 1.3 | 0.8 |
+| Pings and pongs | 2.2 | 1.7 |
+| Asking every peer for its heads, and answering | 1.6 | 1.9 |
+| Measuring the link | over 0.1 | 0.7 |
+| Blocks, and all that is smaller | 11.6 | 13.6 |
+
+The restarted nodes need about 60 blocks and the others 20, at 0.2 s each: 16 s. That leaves 4 s for a start that takes over 6. A packet between machines costs this one 0.5 ms, over a quarter of
+a key exchange. So the rest is in the number of packets: about ten for each peer, where four would do if the claims and the first heads went with the handshake. News that waits for four lags,
+and rides on other datagrams, gave the third row. Not tried: heads in the handshake, fewer repeated polls in a start that lags, and no measuring of the link before the node has caught up.

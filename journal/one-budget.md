@@ -53,4 +53,7 @@ It now waits only while a stamp or a poll has lately met a queue. The twelve see
 
 ## The result
 
-RESULT
+`shared-links` with a queue of 100 ms at 2,000 nodes, four blocks on seed 701: a p95 of **1.28 s**, an upload of 2.27, 224 sessions, and every promise kept. The aim was 1.1 s, and the release had 1.81 in a longer run.
+That build also has later work on the push and the pull. With thin tables and the budget alone, seed 501 had 1.40 s and 244 sessions.
+
+Upkeep is now a tenth of the packets on such links, from a quarter. What stands in the way is the push's own burst, which a queue of 100 ms drops, and the cuts of the uplinks that follow.

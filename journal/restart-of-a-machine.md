@@ -64,7 +64,7 @@ Pacing routine pings by the queueing delay too might end the storm of pings on s
 The exchange was [left out for a time](carried-over.md), and then taken. In turn with the release, the benchmark took 613, 705 and 713 µs against 1,628, 1,608 and 1,602. So the simulator charges 150 µs in place of 350.
 What remains is three exchanges, a key and a signature at each end. With [thin tables](thin-tables.md) a node also has half as many peers to meet.
 
-MF
+`machine-faults` at 500 nodes then had no late arrival on seeds 701 to 703, with a p95 of 0.70 to 0.79 s. At that size the code before had none either, on one seed with fewer votes. 1,000 nodes were not run.
 
 `TestNodesThatShareASlowMachineAreInTimeAfterItsRestart` **still fails**: its last block comes after 13 s. It has 40 nodes, so all are neighbours and thin tables save nothing.
 It failed with handshakes that cost nothing, too. We summed the simulator's charges on the slow machine, whose two cores have 20 s in the 10 s after the restart:
@@ -81,3 +81,6 @@ It failed with handshakes that cost nothing, too. We summed the simulator's char
 The restarted nodes need about 60 blocks and the others 20, at 0.2 s each: 16 s. That leaves 4 s for a start that takes over 6. A packet between machines costs this one 0.5 ms, over a quarter of
 a key exchange. So the rest is in the number of packets: about ten for each peer, where four would do if the claims and the first heads went with the handshake. News that waits for four lags,
 and rides on other datagrams, gave the third row. Not tried: heads in the handshake, fewer repeated polls in a start that lags, and no measuring of the link before the node has caught up.
+
+With the simulator's later prices for datagrams, the last block came after 11.9 s. On the commit before that one, and on a later one, a block of a restarted producer on the slow machine
+took 18 s to reach even the fast machine. That was not traced.

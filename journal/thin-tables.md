@@ -65,4 +65,20 @@ A thin cell must still be searched in full once. Those addresses are what a node
 
 ## The result
 
-RESULT
+`larkspur` at 1,000 nodes without votes, on fresh seeds, against the same build with full cells. Each entry is the mean sessions, and the p50 and p95 in seconds.
+
+| seed | full cells | thin | **thin, with up to four places for near relays** |
+| --- | --- | --- | --- |
+| 701 | 394; 0.314, 0.428 | 202; 0.324, 0.418 | 199; 0.309, 0.422 |
+| 702 | 395; 0.296, 0.391 | 202; 0.319, 0.402 | 199; 0.307, 0.393 |
+| 703 | not run | 204; 0.347, 0.460 | not run |
+
+A full cell has near relays by chance, and a thin one has to seek them. With them it is 5 ms faster at the median on one seed, and 11 ms slower on the other. The busiest node has 590 sessions, from 940 to 980.
+With votes, an earlier build had 199 sessions on average.
+
+**10,000 nodes were not measured.** The run outgrew its 15 GB and was stopped. By arithmetic the mean is about 200 before any growth by use, of which 59 are the neighbourhood and its sibling.
+The faults above were run at 400 nodes, and before the near relays. `larkspur` at 500 nodes with a mean stay of one minute and a tenth of the votes had no late arrival, on seeds 511 and 702.
+
+**An idle node gains nothing in a small network.** 40 real nodes took 1.84 ms of CPU and 19.8 context switches each a second, against the release's 1.71 and 19.3, and sent 651 bytes against 662.
+That is one run, with both on one core. The event loop wakes about 14 times a second, mostly for the polls of heads and votes, and pings are about two of those. At 1,000 simulated nodes,
+pings that leave alone fell from 1.7 to 0.7 a second. The next step is one poll for both heads and votes.

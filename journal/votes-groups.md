@@ -93,9 +93,12 @@ The rest of the verifier is arithmetic that larger batches no longer shrink. IDs
 | run | block p95, s | vote p95, s | delivered, % | promises |
 | --- | --- | --- | --- | --- |
 | `vote-storm`, 2,000 nodes, short of CPU as above, one reader in ten | 1.27 | 3.1 | 99.9986 | kept |
+| the same among 400, on another seed and the last build | 1.24 | 3.6 | 99.9999 | kept |
+| the same among 400 that all read | 1.20 | 18.9 | 97.2, and none at the worst node | **5 broken** |
 | `larkspur`'s links, 20,000 votes a second in 64 groups, two for each node; 200 and 600 nodes | 0.41, 0.42 | 0.36, 0.52 | 100 | kept |
 | `hostile-third`, 300 nodes, one of 16 groups for each | 1.11 | 1.65 | 100 | kept |
 
+The run of 2,000 is from before the wait for a batch grew from 120 to 240 ms, and is of one seed. Where all read, the machines lack the CPU to verify, as before.
 We ended the storm among 2,000 nodes that all read after 7 of its 28 s, when the simulator had taken 34 GB. Nothing ran at 10,000 nodes.
 A real network of 18, half of it `977975b4`, lost no vote, and all its nodes stayed holders.
 
@@ -117,5 +120,6 @@ Holding the losses from before a start as long was needless, and made a real tes
 ## What stands in the way
 
 - Holders verify every vote, and are about three nodes in ten here. They bound a network at 24,000 votes a second.
-- In a starved storm narrow voters count about 9% of their votes as `drop_vote_unacknowledged`, though they spread. No tally shows them that. Asking one witness halved it.
+- In a starved storm narrow voters count 9 to 15% of their votes as `drop_vote_unacknowledged`, though they spread, as holders do with a quarter when all read. Asking one witness halved it.
 - One contact of `977975b4` keeps a node a holder, so the gain comes at the end of an upgrade.
+- `TestVotersWithFullUplinksLoseNoVotesUnderHeavyLoss`, in which all nodes read, fails on one seed or another as unrelated timing moves: seed 2 at `37d0d007`, and later seed 1, which passed before and after groups landed. It is not traced.

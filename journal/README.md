@@ -24,6 +24,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [own-pool](own-pool.md) | pools on real nodes, spans over HTTP, and a head start with real blocks and with a topic |
 | [streamed-publish](streamed-publish.md) | sending a block while it is being built |
 | [erasure-code](erasure-code.md) | four codes, and the 74 MB of tables that one of them cost |
+| [wide-coder](wide-coder.md) | coding 32 MiB on several cores, and without AVX-512 |
+| [two-ends](two-ends.md) | writing ahead, midstates, and parity that follows its header |
 | [link-rates](link-rates.md) † | how a node learns what its link carries |
 | [congestion-control](congestion-control.md) | peers report what arrives, and most of them set a ceiling on the rate |
 | [link-gauge](link-gauge.md) | what is delivered between losses limits the uplink, the downlink and each flow |

@@ -21,4 +21,4 @@ rests on. A 16 MB block decodes in 22 ms instead of 78. Resident size fell to 69
 reading the library's options. The risk of the choice is that the engine is young, so a test pins its
 parity bytes to the protocol page.
 
-On processors with AVX-512 the same code now has [a coder of our own](block-path.md#the-erasure-coder).
+On processors with AVX2 or AVX-512 the same code now has [a coder of our own](wide-coder.md).

@@ -32,7 +32,16 @@ Each change by itself is what is lost when it alone is taken out. 60 nodes, 200 
 
 **A wrong guess:** the new header was to be the largest gain. With three cores the parity is coded beside the hash, and costs 8 ms. Its gain is in CPU, and on nodes with fewer cores.
 
-REAL
+**Real nodes.** Seven on one idle AMD EPYC without AVX-512, with gigabit downlinks, 20 ms between them and 24 to 32 MiB every 800 ms. Three runs in turn, in ms. The later build has that day's other changes too.
+
+| | producer | rebuilding | writing | p50 | p95 |
+| --- | --- | --- | --- | --- | --- |
+| `f6d20bff` | 428, 183, 186 | 152, 126, 119 | 124, 37, 41 | 1,114, 629, 626 | 1,331, 676, 686 |
+| `63eddf26` | 37, 41, 50 | 35, 33, 37 | 6, 4, 5 | 367, 359, 374 | 644, 562, 420 |
+| the simulator, a little earlier | 34 | 18 | 4 | 330 | 389 |
+
+The first run met the machine's fresh memory, so it says little. The simulator's prices are those of AVX-512, which may be why it gives half of the rebuild. That was not checked on such a machine.
+The p95 gained less than the p50. Simulated, that tail goes with the reserve that a producer keeps on one site: 0.55 to 0.68 s on four seeds, and 0.38 to 0.41 without it. Coding all parity at once left it at 0.48 to 0.64.
 
 ## Writing ahead
 

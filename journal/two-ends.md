@@ -84,7 +84,11 @@ A block with a list pushes its parity first, so it keeps the root in its header.
 
 `bench/throughput` for 3 s, three runs in turn, on an idle AMD EPYC **without AVX-512**. The build has the other changes to the data path of that day too, so this is not the gain of these alone.
 
-CPUTABLE
+| ms | producer, 1.5 MB | 16 MiB | leaf, 1.5 MB | 16 MiB |
+| --- | --- | --- | --- | --- |
+| `977975b4` | 10.2, 10.6, 10.9 | 8.8, 8.9, 9.2 | 6.5, 7.5, 7.2 | 6.8, 6.4, 6.8 |
+| `24f5017e`, version 2 | 9.2, 9.1, 9.2 | 8.9, 9.0, 8.1 | 5.2, 5.3, 5.3 | 5.1, 5.1, 4.7 |
+| version 3 | 6.8, 6.5, 6.8 | 5.6, 5.4, 6.2 | 5.2, 5.2, 5.4 | 5.0, 5.0, 5.9 |
 
 - Under version 2 a producer must code and hash three block sizes for the header, which misses the aim of 0.7. On this processor that is about 3 ms more than version 3 needs.
 - A profile showed leaves decoding on a lossless network. Of 723 rebuilds, 482 lacked only the last one to five stripes, which came later in the same read. A rebuild that lacks so little now waits for the end of the turn, and 90% need no decoding.

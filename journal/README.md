@@ -143,7 +143,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [cpu-roofline](cpu-roofline.md) | what a node and a machine of twenty must spend, and what cold caches add |
 | [large-publish](large-publish.md) | the stages of a large publish, their roofline, and which of them run side by side |
 | [relay-profile](relay-profile.md) | what a relay spends on a byte, its roofline, and what thirteen prototypes gained |
-| [data-path](data-path.md) | a series, not merged, that doubles a relay's rate; turns, windows and timer slack; why the CPU stayed |
+| [data-path](data-path.md) | a relay on four cores: the sender, the openers, stripes in one step, and a link rated at half; why 300 nodes save no CPU |
+| [vector-cipher](vector-cipher.md) | AES-GCM of our own, and why the first attempt gained nothing |
 | [block-path](block-path.md) | what a block costs a node: our own erasure coder, reused memory and fewer wake-ups |
 | [fewer-packets](fewer-packets.md) | joined stripes, rare pings, and fewer announcements and probes |
 | [api](api.md) | timing the interfaces; why a pending publish is 504 |

@@ -1,23 +1,22 @@
 # A data path that uses four cores
 
-Models wrote and measured this. Of its fifteen patches, the one that was not merged is in [alternatives/data-path-2](alternatives/data-path-2).
-[relay-profile](relay-profile.md) has the problem, the method and the roofline. The aim was 2.5 times a relay's rate (twice with 128 KB), at 0.6 of its CPU for a megabyte.
-
-**The rate is met with 128 KB, nearly met with 1.5 MB, and missed with 16 MiB. The CPU is missed everywhere.**
+[relay-profile](relay-profile.md) has the problem, the method and the roofline. Models wrote and measured all of this.
+The aim was 2.5 times a relay's rate (twice with 128 KB), at 0.6 of its CPU for a megabyte, and 0.7 on a producer and a leaf. "CPU" is ms for each MB.
 
 ## The result
 
-Three runs of 3 s in turn with `977975b4`, on an idle virtual machine, with every block read back. Its AMD EPYC has VAES and **no AVX-512**, so neither `sha16` nor `gfni` ran. "CPU" is ms for each MB.
+[The runs](../docs/performance.md#what-a-relay-carries) are of `2029a439`, on a virtual machine with AMD EPYC cores that have VAES and **no AVX-512**. That commit also has the work on the two ends and on overload.
+These are ratios of medians to `977975b4`, with misses in bold.
 
-| block | MB/s: release | patched | ratio of medians | relay's CPU: release | patched | ratio |
-| --- | --- | --- | --- | --- | --- | --- |
-| 128 KB | 43, 45, 42 | 103, 99, 96 | 2.3 | 26.4, 24.7, 26.3 | 19.0, 19.9, 20.3 | 0.76 |
-| 1.5 MB | 100, 72, 87 | 197, 213, 228 | 2.45 | 11.4, 14.0, 13.0 | 11.4, 10.8, 10.2 | 0.83 |
-| 16 MiB | 100, 92, 87 | 178, 183, 175 | 1.9 | 10.9, 11.8, 13.0 | 10.5, 10.6, 10.5 | 0.89 |
+| block | rate | CPU: relay | producer | leaf |
+| --- | --- | --- | --- | --- |
+| 128 KB | 2.8 | **0.64** | **0.94** | **0.74** |
+| 1.5 MB | 3.5 | 0.59 | **0.80**; 0.57 with header version 3 | 0.47 |
+| 16 MiB | 3.5 | 0.56 | **0.86** | 0.46 |
 
-Producers and leaves save nothing: their medians are 0.93 to 1.07 of the release's. With 128 KB the p99 fell from about 240 ms to 106.
+The worst round, in which the host held processors back, gave the relay 0.70, 0.63 and 0.58. At 313 MB/s it sends about 9 Gbit/s.
 
-## Each change
+## The first series
 
 Two runs of 2 s at 1.5 MB, in one order and then in the other. **Each row includes those above it**, and none was measured alone on main. Differences under a tenth are noise.
 
@@ -36,9 +35,10 @@ Two runs of 2 s at 1.5 MB, in one order and then in the other. **Each row includ
 | 14 | Threads under load give up the timer slack. | 178, 201 | 12.3, 11.4 |
 | | the roofline, on Ice Lake with AVX-512 | | 4.8 |
 
-**Patches 5, 9 and 10 must not land without 11.** Without it the rate collapses, so move 11 ahead of them. Patch 15 has tests.
+Without 11, the patches 5, 9 and 10 make the rate collapse. The cipher of 6 was [replaced](vector-cipher.md), and 12 gave way to [batches that follow the disk](batch-size.md): it is in [alternatives/data-path-2](alternatives/data-path-2).
+Together they reached 2.3, 2.45 and 1.9 times the rate for the three sizes, at 0.76, 0.83 and 0.89 of the CPU.
 
-## How the bottleneck moved
+How the bottleneck moved:
 
 1. With a sender the event loop used 0.6 of a core, and the rate hardly rose. The link was a wrong guess, since trains measured 8 Gbit/s, and a store in memory was no faster.
 2. The relay lagged by 30 ms. A turn read 4,096 datagrams before it sent anything, so the two goroutines took turns. Patch 9 ends that.
@@ -47,30 +47,88 @@ Two runs of 2 s at 1.5 MB, in one order and then in the other. **Each row includ
 
 A reader that owns the socket was not built again. The owner reads, shares out the arithmetic and waits for it, so keys need no lock and a small read wakes nobody.
 
+## The second series
+
+One to three runs of 3 or 4 s at 1.5 MB, on several machines of one kind. **Each row includes those above it**, so the shares of the profile are the better guide to one change by itself.
+
+| change | MB/s | relay's CPU | in the profile |
+| --- | --- | --- | --- |
+| the first series without 6, 12 and 13 | 169, 184 | 13.2, 12.5 | |
+| [One pass of AES-GCM](vector-cipher.md), in place. Shreds that come together are taken in one step. Trains go through the sender. | 163, 162, 183 | 11.8, 10.8, 10.3 | Sealing falls from 20% to 15%, and opening from 7% to 4%. Receiving without its arithmetic falls from 18% to 16%. |
+| A fast link gets no wider margin than a slow one. Shreds are sealed from their place. Less is spent on each stripe, and the openers wait until the owner is behind. With two lanes of SHA-256, from the work on the ends. | 277, 275, 280 | 8.4, 8.3, 8.2 | The estimate goes from 5.9 to 12 Gbit/s. Hashing falls from 15% to 10%. |
+| No more is sent for lateness (13), from the work on overload. | 283, 314, 313 | 7.9, 7.0, 7.4 | |
+
+**The rate did not move with the cipher, because the link's estimate bound it.** The relay sent 5.2 Gbit/s, and believed 5.9. The longest train crosses 10 Gbit/s in 240 µs, and its lower bound added 200 µs for the host's gathering of arrivals.
+But a host that gathers makes clumps, which the bound counts already. So the margin is now at most 4% of the train, as it always was on slow links, and no train counts as shorter than 200 µs. That caps the estimate at 12 Gbit/s.
+Where a host gathers for up to 200 µs, a test finds the bound at most 12% too high. Simulated gigabit links that are not declared now believe 903 to 962 Mbit/s.
+We also considered raising the rate while a full uplink loses nothing. That is a second controller beside the gauge, and was not built. So jitter, or peers that are all slower, still hide a fast link that is not declared.
+
+**One step for a stripe gained less than we had guessed.** We had put 3.8 of 10.7 ms down to code that runs for each shred. Most of it runs for each stripe: its manifest is parsed, proved, measured, stamped and coded again for each copy.
+The first datagram of a run passes every check as before. Others follow it only if they have the same keys, address and block, the next counter, and came within a millisecond. So loss and reordering reach the estimator one datagram at a time, and so does a slow link's spacing.
+
+**A fault of the first series.** It sent the manifests of three stripes ahead of all their shreds, which the simulator does not model. A delegate takes 20 ms of silence for the end of a stripe. Behind 15 Mbit/s it would have acked an empty one, and been sent it again.
+We found that by reading. A manifest now leads by no more than 5 ms of the peer's downlink.
+
+**Tried, and dropped.**
+
+- A second kernel for two lanes of SHA-256 was written at the same time as the one that was merged. It took 0.91 µs for a shred, against 1.10, on Sapphire Rapids.
+- Keeping a proof's encoding beside it would spare coding it for each copy. But whoever changes a copy of a proof would then send stale bytes, so the coder was made faster instead.
+
 ## What remains
 
-A relay's 10.7 at 1.5 MB before patch 14, by its profile:
+A relay's 8.3 at 1.5 MB, before the last row above, when it sent four copies:
 
 | work | CPU | roofline |
 | --- | --- | --- |
-| sending: system calls, which on loopback include the delivery | 1.6 | 0.94 |
-| sealing and opening, with the copy of each shred | 2.3 | 1.8 |
-| SHA-256 | 1.4 | 1.4 |
-| the disk | 1.3 | 0.46 |
-| receiving: system calls | 0.3 | 0.12 |
-| protocol code and the runtime | 3.8 | 0 |
+| sending: system calls, which on loopback include the delivery | 1.9 | 0.94 |
+| sealing and opening | 1.6 | 0.9, with the new cipher |
+| SHA-256, without AVX-512 | 0.9 | 0.8 |
+| the disk | 0.6 | 0.46 |
+| receiving: system calls, and the copy into the block | 0.4 | 0.2 |
+| each stripe's manifest, plan and place in the uplink | 1.6 | 0 |
+| the runtime, and the rest | 1.3 | 0 |
 
-- The receiving side still takes one shred at a time, through the session, the estimator and the assembly. Only sending has the stripe as its unit.
-- VAES gained less than its arithmetic allows, and nothing that these runs can show. It makes separate passes for the stream, the XOR, the hash and the copy. It is our own cryptography, so fuse those or drop patch 6.
-- At 213 MB/s the relay sends 6 Gbit/s, and trains measure 6.7 to 8.6. So the estimate is the next limit. Trains are still sealed by the owner.
-- Patch 11 holds only on one site. A window for wide networks, and 429 under overload, are not built.
+So 7.4 is 1.5 times the old roofline of 4.8, and 2.2 times the 3.3 that the faster arithmetic allows. The one sender is the next limit: it took 3.2 ms for each megabyte of blocks, or 0.9 of a core.
+
+**Blocks of 128 KB** have stripes of four shreds, so they pay four times as often for a stripe, and twelve times as often for a signature and a sync. No function has over 6% of that profile.
+The next step is for a relay to take all the stripes that one peer hands it together as one duty, or for the header to name a longer stripe. **A producer** with header version 2 must code and hash all the parity before it signs, which is 38% of its profile.
+
+## Three hundred nodes
+
+`larklab run scenarios/larkspur.toml --nodes 300 --set warmup=3s --set duration=15s --set drain=3s`, three runs in turn on 32 cores. The lab's nodes take the same path as the product's.
+
+| | `977975b4` | `d7ec7a97` | ratio | aim |
+| --- | --- | --- | --- | --- |
+| CPU for a node and block, ms | 93.5, 80.9, 77.6 | 82.7, 78.1, 77.2 | **0.97** | 0.8 |
+| p95, s | 0.72, 0.67, 0.60 | 0.62, 0.60, 0.59 | **0.89** | 0.8 |
+| sends a second | 56, 56, 59 | 66, 66, 66 | | |
+
+**The bytes' path cannot bring that to 0.8.** With 40 nodes on four cores, the cipher is 3.5% of the profile, and hashing and decoding 7%. Votes have 15%, HTTP 12%, Go's scheduler 13% and the lab's shaper about 7%. Only one function has over 3%.
+Everything runs cold: opening a datagram takes about 800 ns there, and 210 in a loop.
+
+We had guessed that a node wakes several hundred times a second. It has 107 turns, of which 53 read a datagram. Letting datagrams wait for 6 ms instead of 2 left 95 turns, and the CPU where it was (74.7 against 73.9).
+
+## An idle node
+
+Twelve idle nodes of each build side by side, for 40 s, three times.
+
+| | CPU, ms a second | switches a second |
+| --- | --- | --- |
+| `977975b4`; with the data path | 1.61, 1.53, 1.51; 1.67, 1.64, 1.77 | 19.6, 19.9, 18.9; 20.8, 21.1, 20.6 |
+| `977975b4`; with one beat too | 1.85, 1.91, 1.88; 1.81, 1.81, 1.75 | 18.6, 17.6, 17.4; 15.5, 15.2, 14.8 |
+
+The rise was not traced to one change. Four chores had timers of their own, and each of Go's timers wakes about three threads. They now fall due together, and a read of one datagram is not opened ahead.
+
+## The simulator
+
+Its [table](../internal/lab/sim/cost.go) had 3 µs for any datagram in, and 1.2 µs out, all on the owner. It now prices manifests and shreds apart, by the profile above, and has the sender and the openers. Other datagrams cost what they did.
+It does not model that manifests go first, nor that shreds are taken in one step. The tests of real nodes in virtual time do both.
+
+The new prices move seeds. While they were tried, 2034 was ready 0.1 s late once, and `210200f`, `3094f` and `77300016f` passed or failed by turns. None of those was traced.
+Seed 18 of `TestABlockKeepsItsMeanAsMostNodesRestart` failed once. Of 400 seeds of that test, 5 failed with the new prices and 4 without, so that bug is not theirs.
 
 ## Tests
 
-- Short tests passed at the end of the series in the root, `driver`, `udp`, `daemon`, `wire`, `shred`, `vaes`, `mesh`, `session`, `uplink`, `assembly`, `striped` and `chain`. Those of the rest of `mesh` and `bulk` passed before patch 14. The patches were not tested one by one.
-- `driver`, `session` and `vaes` pass with the race detector, and so did one run of the benchmark each with 1.5 MB and 128 KB.
-- Patches 11 to 13 move the simulator's seeds. In the short fault suite two marks of known bugs then fail: seed 3094f is no longer late, which may be only timing, and `TestANodeWithSlowSyncsKeepsUpWithAHeavyLoad` passes. Neither was traced, nor compared with main.
-- Patch 13 reverses one case of `TestAWholePushStaysWideWhileRelaysQueueOrLag`, and needs a second reader. So does patch 6.
-- Patches 9, 11, 12 and 14 have no test of their own. The fix that has the driver write at exactly 256 datagrams came after the measurements.
-- **Not run:** a sweep, the scenarios' latencies, a network of mixed releases, faults on real nodes, ten minutes of overload, votes under load, and an idle node's cost. A thread that has been under load keeps its short slack.
-- The lab's tap wraps the cipher, so its nodes take neither runs nor opening ahead. The simulator's costs and the docs are unchanged.
+- `TestHeavyBlocksArriveWholeWhileNodesFail` runs the sender and the openers on four processors, while nodes go deaf, mute and restart. It passes with the race detector, and so did eight raced processes of the lab with blocks of 3 MB and a kill.
+- One run of the clients' record passed while its nodes were upgraded from `977975b4`.
+- **Not run:** a real network card, a link without GSO or GRO, AVX-512 in the relay's benchmark, and ARM. A thread that has worked under load keeps its short timer slack, which has no test.

@@ -1,6 +1,6 @@
 # What a relay spends on a byte
 
-Nothing here has been merged but the benchmark. This is the starting point for making a node use its cores. All of it was measured by models, at `977975b4`.
+This was the starting point for [making a node use its cores](data-path.md). All of it was measured by models, at `977975b4`.
 
 ## The method
 

@@ -52,13 +52,14 @@ type packer struct {
 
 // send seals a parcel's runs, writes all of it, and empties it.
 func (k *packer) send(p *parcel) {
-	for rest, n := p.entries, 0; len(rest) > 0; rest = rest[n:] {
-		if n = 1; rest[0].run.Sealer == nil {
-			k.list = append(k.list, rest[0].Datagram)
-		} else {
-			n = joined(rest)
-			k.sealJoined(rest[:n])
+	for rest := p.entries; len(rest) > 0; {
+		if rest[0].run.Sealer == nil {
+			k.list, rest = append(k.list, rest[0].Datagram), rest[1:]
+			continue
 		}
+		n := joined(rest)
+		k.sealJoined(rest[:n])
+		rest = rest[n:]
 	}
 	k.write()
 	p.reset()

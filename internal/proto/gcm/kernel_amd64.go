@@ -7,6 +7,8 @@ import "github.com/klauspost/cpuid/v2"
 var supported = cpuid.CPU.Supports(cpuid.AESNI, cpuid.CLMUL, cpuid.AVX2, cpuid.VAES, cpuid.VPCLMULQDQ)
 
 // blockNumbers has the counter blocks of a zero nonce, from the mask of the tag on.
+//
+//nolint:unused // the assembly reads it
 var blockNumbers = func() (blocks [1 + maxBlocks][blockSize]byte) {
 	for i := range blocks {
 		blocks[i][blockSize-1] = byte(i + 1)

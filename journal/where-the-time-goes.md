@@ -57,3 +57,8 @@ which is 3.4 ms [at the roofline](relay-profile.md#the-roofline), and ten nodes 
   We read both as page faults, which are dear on a virtual machine. Decoding is 13%, and hashing 13%.
 
 **A wrong guess.** We expected about 1.95 s again for `larkspur`. These hosts stole far less than those of that run, so runs on different machines say little about two builds.
+
+## After the data path, the overlapped ends and thin tables
+
+**The question, written before the run.** Those changes were measured on one warm machine and in the simulator. Do they hold where memory is fresh, hosts steal and packets cross tunnels, and where is the time now?
+The same 125 machines run the old build and the new in turn.

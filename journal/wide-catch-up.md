@@ -150,6 +150,24 @@ over repairs under a mute third, the far joiners, three cases of `BenchmarkCatch
 
 Seeks to far contacts are now drawn beyond the neighbourhood, since thinner tables are mostly neighbours. At 300 nodes that changes no figure, and it was not measured on more.
 
+## The result
+
+The runs of seed 9101 were on builds a little before the last.
+
+| at 500 nodes | late arrivals, seeds 9101 and 9102 | slowest catch-up |
+| --- | --- | --- |
+| `fast-chain-faults` | 1, 0 | 10.8, 8.4 s |
+| `long-partition` | 0, 0 | 10.2, 10.6 s from the first header, excused by a full link |
+| `far-joiners` | 0, 0 | 8.8, 8.9 s |
+| `outages` | 0, not run | 14.5 s for 63 MB on DSL, excused likewise |
+| `larkspur` with `churn.per_hour=120`, so that a node stays for a minute | 0, 0 | 8.1, 8.6 s |
+
+On `wide-chain` at 120 nodes, with votes, the 24 nodes that returned were level after 3.4 s in the mean. One took 4.2 s, and the others under 4.
+All downlinks dropped 44,000 datagrams, where the prototype's runs had 300,000. The p95 was 0.74 s. It was not run at 500 nodes.
+Six real nodes with blocks of up to 32 MiB, one of which was away for 10 s, kept every promise within 421 MB each at p95.
+
+Of 120 fresh schedules none failed, which is too few to show a change from 21 in 7,500.
+
 ## Late arrivals that remain
 
 **`fast-chain-faults`.** At 500 nodes, seed 9101 had one late arrival, of 10.8 s. The other 16 DSL nodes that restarted took 9.0 s at most. This one's link was 98% full from 0.7 s on, and its first live block had to be pulled.

@@ -15,6 +15,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [trust](trust.md) | weighing relays evenly, by claim or by conduct |
 | [lean-push](lean-push.md) † | a small surplus while all is calm, and Dones that wait |
 | [one-deadline](one-deadline.md) | which relays get the pushed stripes, and where the lean push lost its time |
+| [idle-relays](idle-relays.md) | neighbours name the relays that do nothing, and a top-up during the push |
+| [help-from-the-sibling](help-from-the-sibling.md) | pooling the uplinks of two neighbourhoods, which gains little |
 | [full-links](full-links.md) | telling a full link from a missing delegate, so that it draws no copies |
 | [first-block](first-block.md) | finding a full link before the first block draws copies, and a last hop in rounds |
 | [top-up](top-up.md) | a push that comes short, and the order of the last hop |
@@ -232,6 +234,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | --- | --- | --- |
 | `data-path/*` | `977975b4` | [relay-profile](relay-profile.md) |
 | `data-path-2/*` | `1e155704` | [data-path](data-path.md) |
+| `idle-relays-switches` | `9693696c` | [idle-relays](idle-relays.md) |
 | `shares-without-peers` | `977975b4` | [sealed-keys](sealed-keys.md) |
 | `room-no-borrowing`, `room-no-majority`, `room-no-late-blocks`, `room-no-pool` | `63145f54` | [sealed-keys](sealed-keys.md) |
 | `known-transactions-switches` | `94c495d8` | [known-transactions](known-transactions.md) |

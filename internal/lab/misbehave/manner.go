@@ -22,19 +22,31 @@ type layoutOf struct {
 // SetManner says how the node behaves while it is mute. It may be called from any goroutine.
 func (f *Filter) SetManner(m scenario.Manner) { f.manner.Store(&m) }
 
-func (f *Filter) inManner(manner *scenario.Manner, m wire.Message) wire.Message {
-	claim := uint32(min(manner.ClaimMbit*1000, math.MaxUint32))
+// Boast has the node claim an uplink even while it is not mute. It must be called before the node starts.
+func (f *Filter) Boast(mbit float64) { f.boast = mbit }
+
+// claiming returns a message with the uplink that it claims replaced, unless mbit is zero.
+func claiming(mbit float64, m wire.Message) wire.Message {
+	if mbit == 0 {
+		return m
+	}
+	claim := uint32(min(mbit*1000, math.MaxUint32))
 	switch m := m.(type) {
 	case *wire.Ping:
-		if boast := *m; claim > 0 {
-			boast.Claims.UpKbit = claim
-			return &boast
-		}
+		boast := *m
+		boast.Claims.UpKbit = claim
+		return &boast
 	case *wire.Pong:
-		if boast := *m; claim > 0 {
-			boast.Claims.UpKbit = claim
-			return &boast
-		}
+		boast := *m
+		boast.Claims.UpKbit = claim
+		return &boast
+	}
+	return m
+}
+
+func (f *Filter) inManner(manner *scenario.Manner, m wire.Message) wire.Message {
+	m = claiming(manner.ClaimMbit, m)
+	switch m := m.(type) {
 	case *wire.Arrivals:
 		if manner.Complains {
 			return &wire.Arrivals{Last: m.Last, Runs: []uint16{1, 127}}

@@ -24,6 +24,7 @@ type Filter struct {
 	own           []block.Ref // oldest first
 	lastOwn       *wire.Proof
 	manner        atomic.Pointer[scenario.Manner] // nil for the zero value
+	boast         float64                         // Mbit/s
 	layouts       []layoutOf                      // of the latest blocks, oldest first
 	members       []uint32                        // the tags of those that it has pushed to while it had a manner
 }
@@ -44,6 +45,7 @@ func (f *Filter) Intercept(to *peer.Peer, m wire.Message) wire.Message {
 		f.noteOwn(manifest.Proof)
 		return m
 	}
+	m = claiming(f.boast, m)
 	switch {
 	case f.mute.Load():
 		if manner := f.manner.Load(); manner != nil {

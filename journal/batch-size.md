@@ -30,4 +30,4 @@ Not run:
 - **All that waits.** At 10 MB a second a live block could wait 5 s behind old ones. The rule makes that 0.3 s at most.
 - **The greatest rate times the least time, each over the last few writes,** as in BBR. Under a backlog all writes are full, so the least time grows with the batch, and the batch with it.
 
-The simulated application makes one call at a time, so these runs say nothing of a slow producer. [overload](overload.md) has real ones.
+The simulated application makes one call at a time, so these runs say nothing of a slow producer. With the slow disk on all of four real nodes, [10 MB a second](overload.md#the-window) got through.

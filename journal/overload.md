@@ -8,7 +8,37 @@ Models wrote and measured all of this. The code is `bulk/window/flight.go`, `str
 `bench/overload` offers real nodes blocks at a fixed rate over HTTP, never repeats a refused one, casts 500 votes a second, and checks every stream against the answers.
 A block counts once every node has it. *Small* is 16 nodes with 64 keys each and blocks of 2 KB. *Crowded* is those and the generator on four cores of a machine with a load of 50 to 110, one run each.
 
+## The result
 
+On an idle machine of 32 cores, three runs in turn with `977975b4`. Small has a core for each node, and large is four nodes with two each.
+
+| load | offered | `977975b4` | `8283eae6` |
+| --- | --- | --- | --- |
+| small, blocks a second | 1,200 | | 1,209, 1,197, 1,201, in 25 ms at the median |
+| | 4,000, the first 5 to 8 s | 262, 334, 352, and nodes go unready | 2,120, 1,077, 1,875 |
+| | 4,000, after 15 s | | 1,926, **29, 290** |
+| 1.5 MB, MB/s | 600; 210 | 61, 112, 142 | 152, 140, 146 |
+
+Ten minutes, one run each, on a machine with a load of 50 to 190:
+
+| load | offered | delivered in all; in the worst half minute or minute | unready | votes lost | refusals, p50 | peak MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| small, crowded, `8283eae6` | 700 a second | 276; 223 | never | none, and 20 refused | 73 ms | from 106 to 268 |
+| 16 to 32 MiB, three nodes with a core each, with the unmerged patch below | 205 MB/s | 78; 72 | never | none | 8 ms | 439 to 480 |
+
+- **Small blocks' memory is not level.** It rose by 1 KB a block. We take that for the index of retained blocks and its garbage, and did not profile it. Its rate fell from about 290 to 245 in the last two minutes, when a block cost 0.87 ms for 0.78.
+- **The large run failed in its last seconds,** with `lost_block` for block 1. The benchmark cuts old bodies out of the files, and the store's scan begins ten minutes after the start.
+- Votes give way to blocks, so the slowest took 2.4 s beside large blocks and 7.7 s beside small ones.
+
+Short runs of 10 to 20 s give the capacity on that machine. They have the unmerged patch too.
+
+| load | offered, and delivered |
+| --- | --- |
+| 16 to 32 MiB, MB/s | 70: 70; 95: **85** |
+| 1.5 MB, MB/s | 75: 75; 105: **84**; 210: 79 |
+| small, crowded, blocks a second | 250: 250; 700: **303** |
+
+So the long runs delivered 92% and 91% of the best short ones, and 1.5 MB 94%. Without the patch, three nodes with a core and 64 keys each carried 1,624 small blocks a second of 3,500, level for 24 s.
 
 ## Why small blocks topped out
 
@@ -41,7 +71,12 @@ The window is the recent rate of those arrivals, times the delay without a queue
 
 - **The base must not creep.** A minimum that expires rises with a standing queue, and BBR's remedy needs all producers to drain together. Here it rises only by a block that had at most one of its node's before it, and less what the network tells of its queue or lag.
   If that covers a share *s* of the real queue, the queue ends at 200 ms / *s*. With one lag taken off, the base still went from 90 to 460 ms. Three hold it.
-- **A minority cannot shut it,** and so is not protected by it. Of equal nodes, the one with the busiest keys can fall behind while the middle keeps up. It has only its larger batches, and the relaying that moves away from it.
+- **It allows for slow disks.** Drafts count from before their write, so the span has two of the producer's writes, and twice the base on long paths. A wait for a slow sync is no longer reported as a queue.
+  With 0.4 s for each sync on all four real nodes, that took the rate from 4 to 10 MB/s. **That misses 20.** A group takes three syncs, and two or three more for every new segment, so 32 MiB allow about 16.
+- **The middle is not enough, and that is open.** With a core for each of 16 nodes, what reached every node fell from 2,000 blocks a second to 29 and 290 in two runs of three, and some went unready. As many calls were accepted as before, so a few nodes had fallen behind.
+  In an earlier run like it, sockets overflowed and small blocks were pulled. Being behind costs a node about half its rate: among eight simulated ones, one at half speed saved 55 blocks a second where the others saved 205. **Trace that first.**
+  [A patch](alternatives/wait-for-the-slowest.patch) narrows the window to two blocks while most nodes lag and any contact is a span behind. It was not run on those 16 nodes. On three real ones it cost 4%.
+  Among six simulated equals it took the slowest block from 0.7 to 2.3 s and cost 7%, and it did nothing for the node at half speed. So it was not merged.
 
 Wrong guesses:
 
@@ -83,4 +118,17 @@ A draft waited behind up to 256 others, which is 13 s at a node's share of the s
 
 Keys used to be served in the order of their configuration, so the last of 64 would have starved.
 
+## A claim that follows the processors: no gain
 
+The plan was that a node claims the least of its link and what its processors sustain, so that relaying leaves slow machines. [The patch](alternatives/claim-by-lag.patch) claims at most 2 Gbit/s × 12 ms / (12 ms + lag), since a turn sends 12 ms of the link.
+
+Simulated `larkspur`, one seed each: the mean and the p95 in seconds, of the nodes on the two thirds of the machines that are never slowed.
+
+| nodes; on a machine; `--slowdown` | no slow machines | a third at half speed | and with the patch |
+| --- | --- | --- | --- |
+| 300; 10; 1 | 0.342, 0.441 | 0.375, 0.457 | |
+| 300; 20; 1 | 0.573, 0.744 | 0.613, 0.785 | |
+| 240; 20; 1.3 | 0.751, 0.955 | 0.814, 1.011 | 0.838, 1.050 |
+
+So the others are 7 to 10% slower in the mean and 4 to 6% at the p95 as it is, and the patch makes that 12 and 10%. [Weights by lag](lag.md) already move the work, and a claim that changes has to be told to every keeper.
+A rate that is measured over saturated sending, and not derived from the lag, was not tried.

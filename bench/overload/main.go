@@ -6,6 +6,7 @@
 //
 // The nodes are processes of this program, so that one can hold many keys. To compare two commits, build it in each.
 // It needs Linux and taskset, and strace for -sync. The bodies of old blocks are cut out of the nodes' files, so that a long run fits any disk.
+// A node's scan of its store finds that ten minutes after its start, so end such a run within 590 s.
 package main
 
 import (

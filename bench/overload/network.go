@@ -152,7 +152,7 @@ func (n *node) usage() (cpu time.Duration, megabytes uint64, err error) {
 	return time.Duration((times.User + times.System) * float64(time.Second)), memory.RSS / 1e6, nil
 }
 
-// hollow frees the room of all but the newest segments. A node that then reads one logs the damage.
+// hollow frees the room of all but the newest segments. A node that then reads one takes its blocks for lost.
 func (n *node) hollow() error {
 	var segments []string // in the order of their numbers
 	err := filepath.WalkDir(n.dir, func(path string, _ fs.DirEntry, _ error) error {

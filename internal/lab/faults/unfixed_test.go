@@ -49,7 +49,7 @@ func TestSchedulesThatPassOnlyByTimingAreAllInTime(t *testing.T) {
 // Each has a cause that no other seed stands for. See journal/bugs/the-last-fresh-schedules.md.
 func TestFreshSchedulesWithCausesOfTheirOwnKeepEveryPromise(t *testing.T) {
 	onlyIfLong(t)
-	names := []string{"181003433", "181003613", "181100555f", "181001007", "181002872", "181200860v", "9017t"}
+	names := []string{"181003433", "181003613", "181100555f", "181001007", "181002872", "181200860v"}
 	known := func(r check.Rule) bool { return isSlow(r) || r == check.RelayMean || r == check.VotesRefused }
 	someFail(t, names, known, func(t *testing.T, name string) []check.Violation {
 		return counted(run(t, named(name)[0].draw()))

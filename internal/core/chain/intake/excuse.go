@@ -66,7 +66,7 @@ func (ws *Wants) SeekPredecessor(l *logs.Log, h *block.Header) (pending bool) {
 	}
 	versions, _ := ws.Between(l, p.Seq, p.Seq)
 	pending = slices.ContainsFunc(versions, func(w *Want) bool { return h.Follows(w.Header) && w.Owed() && !ws.putOff(w) }) ||
-		(ws.versions.Seek(p) && !ws.versions.onlyDeferred(p) || needed && ws.versions.unheard(p)) && !before
+		(ws.versions.seek(p, ws.node.Signs(l.Key)) && !ws.versions.onlyDeferred(p) || needed && ws.versions.unheard(p)) && !before
 	if !pending && !before {
 		b.soughtInVain = env.AppendLatest(b.soughtInVain, maxSoughtInVain, h.Ref())
 	}

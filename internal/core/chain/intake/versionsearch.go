@@ -16,8 +16,10 @@ import (
 // VersionSearches asks the node's peers for the versions that the application reads by hash, and that the node does not
 // know of. It only asks: the headers in the answers are admitted like any other, except that they pass the cap on versions.
 //
-// Invariants: all searches together send at most ListRate Lists a second. A search ends only when each peer has answered,
-// or has left versionTries Lists unanswered.
+// Invariants:
+//   - The searches that hold up the node's own confirmations ask a peer while it has under urgentLists to answer.
+//     All others together send at most ListRate Lists a second.
+//   - A search ends only when each peer has answered, or has left versionTries Lists unanswered since it began.
 type VersionSearches struct {
 	node *local.Node
 
@@ -25,6 +27,7 @@ type VersionSearches struct {
 
 	all   []*versionSearch // oldest first
 	lists env.Bucket
+	open  peer.Slot[int] // unanswered questions
 }
 
 // newVersionSearches returns one with no search.
@@ -38,11 +41,15 @@ const (
 	// maxVersionSearches bounds the searches that run or are remembered.
 	maxVersionSearches = 256
 	versionTries       = 4
+	// urgentLists are refilled at each review, so a peer gets fewer than its ListRate.
+	urgentLists = 4
 )
 
 type versionSearch struct {
 	store.Position
 	nonce            uint32
+	began            env.Time
+	urgent           bool // a block of this node cannot be confirmed before it ends
 	unasked          []*peer.Peer
 	open             int // how many questions are unanswered
 	answered, silent int // peers
@@ -62,7 +69,9 @@ func (s *versionSearch) isFor(h *block.Header) bool {
 
 // Seek notes a read of an unknown version, and reports whether peers have yet to answer for it.
 // A result stands for GoneAfter. A later read asks again, since a holder may have returned.
-func (vs *VersionSearches) Seek(p store.Position) (pending bool) {
+func (vs *VersionSearches) Seek(p store.Position) (pending bool) { return vs.seek(p, false) }
+
+func (vs *VersionSearches) seek(p store.Position, urgent bool) (pending bool) {
 	now := vs.node.Now()
 	vs.all = slices.DeleteFunc(vs.all, func(s *versionSearch) bool { return s.told <= now-local.GoneAfter })
 	i := slices.IndexFunc(vs.all, func(s *versionSearch) bool { return s.Position == p })
@@ -70,13 +79,13 @@ func (vs *VersionSearches) Seek(p store.Position) (pending bool) {
 		if !vs.makeRoom() {
 			return true
 		}
-		s := &versionSearch{Position: p, nonce: vs.node.Env.Rand.Uint32() | 1, told: env.Never}
+		s := &versionSearch{Position: p, nonce: vs.node.Env.Rand.Uint32() | 1, began: now, told: env.Never}
 		s.unasked = slices.Concat(vs.node.Table.Private(), vs.node.ContactsAndKept())
 		i, vs.all = len(vs.all), append(vs.all, s)
 		vs.timer.Within(0)
 	}
 	s := vs.all[i]
-	s.lastRead = now
+	s.lastRead, s.urgent = now, s.urgent || urgent
 	if s.ended() {
 		s.told = min(s.told, now)
 	}
@@ -112,21 +121,25 @@ func (vs *VersionSearches) review() {
 	}
 }
 
-func (vs *VersionSearches) maySend() bool {
-	return vs.lists.Take(vs.node.Now(), 1, local.ListRate, local.ListBurst)
-}
-
 // ask sends a peer a search's question, and reports whether there was room to.
 func (vs *VersionSearches) ask(s *versionSearch, to *peer.Peer) bool {
-	if !vs.node.Asker.HasRoom(to) || !vs.maySend() {
+	open, asked := vs.open.Of(to), vs.node.Now()
+	maySend := func() bool { return s.urgent || vs.lists.Take(vs.node.Now(), 1, local.ListRate, local.ListBurst) }
+	if !vs.node.Asker.HasRoom(to) || s.urgent && *open >= urgentLists || !maySend() {
 		return false
 	}
+	*open++
 	list := &wire.List{Producer: wire.ProducerOf(s.Producer), Nonce: s.nonce, Spans: []wire.Span{{First: s.Seq, Last: s.Seq}}, Hash: s.Hash}
 	s.open++
+	var tried env.Time
 	isAsked := func(p *peer.Peer) bool { return p == to }
 	ask.Ask(vs.node.Asker, to, ask.Question[*wire.Headers]{
-		Tries: versionTries, Delay: local.ListRetry, MayRepeat: vs.maySend,
-		Send: func() { vs.node.Uplink.Send(to, wire.Control, list) },
+		Tries: versionTries, Delay: local.ListRetry, MayRepeat: maySend,
+		Patience: local.AnswerWait/versionTries + 2*to.SchedDelay(),
+		Send: func() {
+			tried = vs.node.Now()
+			vs.node.Uplink.Send(to, wire.Control, list)
+		},
 		Answer: func(m *wire.Headers) ask.Outcome {
 			sentrySeeks := m.Unsure && !m.End && vs.node.Table.BehindSentries()
 			if m.Nonce != s.nonce || !m.End && !sentrySeeks {
@@ -135,6 +148,7 @@ func (vs *VersionSearches) ask(s *versionSearch, to *peer.Peer) bool {
 			if s.deferring = slices.DeleteFunc(s.deferring, isAsked); sentrySeeks && m.Deferred {
 				s.deferring = append(s.deferring, to)
 			}
+			*open--
 			if s.open--; sentrySeeks {
 				s.unasked = append(s.unasked, to)
 			} else {
@@ -142,9 +156,30 @@ func (vs *VersionSearches) ask(s *versionSearch, to *peer.Peer) bool {
 			}
 			return ask.Complete
 		},
-		Unanswered: func() { s.open, s.silent, s.deferring = s.open-1, s.silent+1, slices.DeleteFunc(s.deferring, isAsked) },
+		Unanswered: func() {
+			*open--
+			s.open--
+			if s.noteSilent(to); to.Heard < tried {
+				vs.passOver(to, asked)
+			}
+		},
 	})
 	return true
+}
+
+// passOver lets the tries that a peer has left unanswered since a time stand for the searches that had begun by then, and have yet to ask it.
+func (vs *VersionSearches) passOver(to *peer.Peer, since env.Time) {
+	for _, s := range vs.all {
+		if i := slices.Index(s.unasked, to); i >= 0 && s.began <= since {
+			s.unasked = slices.Delete(s.unasked, i, i+1)
+			s.noteSilent(to)
+		}
+	}
+}
+
+func (s *versionSearch) noteSilent(to *peer.Peer) {
+	s.silent++
+	s.deferring = slices.DeleteFunc(s.deferring, func(p *peer.Peer) bool { return p == to })
 }
 
 // asked reports whether the application has lately asked for a version.

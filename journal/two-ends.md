@@ -43,6 +43,8 @@ Each change by itself is what is lost when it alone is taken out. 60 nodes, 200 
 The first run met the machine's fresh memory, so it says little. The simulator's prices are those of AVX-512, which may be why it gives half of the rebuild. That was not checked on such a machine.
 The p95 gained less than the p50. Simulated, that tail goes with the reserve that a producer keeps on one site: 0.55 to 0.68 s on four seeds, and 0.38 to 0.41 without it. Coding all parity at once left it at 0.48 to 0.64.
 
+With 1.5 MB, `larkspur` at 150 nodes without votes has a p95 of 0.409 and 0.378 s on two seeds without midstates, 0.410 and 0.381 with them, and 0.408 and 0.376 under version 3.
+
 ## Writing ahead
 
 | option | verdict |
@@ -89,6 +91,13 @@ A block with a list pushes its parity first, so it keeps the root in its header.
 | `977975b4` | 10.2, 10.6, 10.9 | 8.8, 8.9, 9.2 | 6.5, 7.5, 7.2 | 6.8, 6.4, 6.8 |
 | `24f5017e`, version 2 | 9.2, 9.1, 9.2 | 8.9, 9.0, 8.1 | 5.2, 5.3, 5.3 | 5.1, 5.1, 4.7 |
 | version 3 | 6.8, 6.5, 6.8 | 5.6, 5.4, 6.2 | 5.2, 5.2, 5.4 | 5.0, 5.0, 5.9 |
+| *Later, for 2 s each* | | | | |
+| `977975b4` | 9.3, 11.1, 11.7 | 9.5, 9.6, 9.5 | 6.9, 7.6, 7.9 | 6.8, 6.9, 7.2 |
+| `acad036f`, version 2 | 8.8, 9.0, 8.7 | 7.6, 8.8, 8.2 | 3.5, 3.7, 3.6 | 3.0, 3.6, 3.3 |
+| version 3 | 5.9, 6.4, 6.2 | 4.9, 5.4, 5.4 | 3.6, 3.5, 3.4 | 3.2, 3.6, 3.6 |
+| its medians over the release's; version 2's | 0.55; **0.79** | 0.56; **0.86** | 0.45; 0.47 | 0.51; 0.48 |
+
+The roofline with AVX-512 is 5.3 for a producer and 3.4 for a leaf.
 
 - Under version 2 a producer must code and hash three block sizes for the header, which misses the aim of 0.7. On this processor that is about 3 ms more than version 3 needs.
 - A profile showed leaves decoding on a lossless network. Of 723 rebuilds, 482 lacked only the last one to five stripes, which came later in the same read. A rebuild that lacks so little now waits for the end of the turn, and 90% need no decoding.

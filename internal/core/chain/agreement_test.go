@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/trust"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -202,7 +202,7 @@ func TestOneHostileTrustedNodeNeitherAddsNorSealsAKey(t *testing.T) {
 				t.Errorf("a start takes %v", took)
 			}
 			a.stopWhile(a.trusted[3:], func() {
-				if took := a.plain.timeToReady(nil); took > 2*local.AnswerWait {
+				if took := a.plain.timeToReady(nil); took > 2*log.AnswerWait {
 					t.Errorf("with two of the others down, a start takes %v", took)
 				}
 			})

@@ -3,19 +3,17 @@ package chain
 import (
 	"net/netip"
 
-	"github.com/larkcast/larkcast/internal/core/chain/history"
-	"github.com/larkcast/larkcast/internal/core/chain/intake"
-	"github.com/larkcast/larkcast/internal/core/chain/limits"
+	"github.com/larkcast/larkcast/internal/core/chain/catchup"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/publish"
-	"github.com/larkcast/larkcast/internal/core/chain/readiness"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
 
 // The types of the parts that the chain's users meet.
 type (
-	Declined      = intake.Declined
+	Declined      = catchup.Declined
 	Request       = publish.Request
 	Opening       = publish.Opening
 	Building      = publish.Building
@@ -25,29 +23,29 @@ type (
 	LostError     = publish.LostError
 	SequenceError = publish.SequenceError
 	TooLargeError = publish.TooLargeError
-	Reason        = readiness.Reason
-	Standing      = history.Standing
-	Limit         = limits.Limit
-	Limited       = limits.Limited
+	Reason        = catchup.Reason
+	Standing      = catchup.Standing
+	Limit         = log.Limit
+	Limited       = log.Limited
 	BootstrapName = peers.BootstrapName
 )
 
 // The values of Reason, Standing and Limit.
 const (
-	NoPeers    = readiness.NoPeers
-	NoQuorum   = readiness.NoQuorum
-	CutOff     = readiness.CutOff
-	Behind     = readiness.Behind
-	CannotSave = readiness.CannotSave
+	NoPeers    = catchup.NoPeers
+	NoQuorum   = catchup.NoQuorum
+	CutOff     = catchup.CutOff
+	Behind     = catchup.Behind
+	CannotSave = catchup.CannotSave
 
-	Checking     = history.Checking
-	Unreached    = history.Unreached
-	Contradicted = history.Contradicted
-	Outrun       = history.Outrun
-	Unlisted     = history.Unlisted
+	Checking     = catchup.Checking
+	Unreached    = catchup.Unreached
+	Contradicted = catchup.Contradicted
+	Outrun       = catchup.Outrun
+	Unlisted     = catchup.Unlisted
 
-	OverRate  = limits.OverRate
-	OverShare = limits.OverShare
+	OverRate  = log.OverRate
+	OverShare = log.OverShare
 )
 
 // The errors of a publish.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -76,7 +76,7 @@ func TestAStartWithNoQuorumGetsBlocksThoughNoTrustedNodeAnswers(t *testing.T) {
 	}
 	a.seed = a.nodes[1]
 	a.plain.restart(nil)
-	if a.run(local.AnswerWait + time.Second); !a.plain.holds(missed) || a.plain.Ready() {
+	if a.run(log.AnswerWait + time.Second); !a.plain.holds(missed) || a.plain.Ready() {
 		t.Errorf("it holds the block: %v; %+v", a.plain.holds(missed), a.plain.Status())
 	}
 }
@@ -89,7 +89,7 @@ func TestAJoinerThatHearsNoTrustedNodeTakesNoForgedBlock(t *testing.T) {
 	forged := a.extend(a.history[2], 1, a.thieves)[0]
 	a.seed = a.thieves[1]
 	a.plain.restart(memfs.New())
-	a.run(2 * local.AnswerWait)
+	a.run(2 * log.AnswerWait)
 	unmute()
 	if a.ready(a.plain); a.plain.holds(forged) {
 		t.Error("the joiner has taken a forged block")

@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 func TestADeadNodeDelaysAGapBehindTwoSentriesOnlyOnce(t *testing.T) {
 	t.Parallel()
 	all, oneDead := gapBehindTwoSentries(t, false), gapBehindTwoSentries(t, true)
-	if t.Log(all, oneDead); oneDead-all >= 2*local.GoneAfter {
+	if t.Log(all, oneDead); oneDead-all >= 2*log.GoneAfter {
 		t.Error("the dead node was waited for twice")
 	}
 }

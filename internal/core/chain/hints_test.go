@@ -8,7 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/bulk/spread"
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/core/chain/limits"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -62,7 +62,7 @@ func TestARelayHoldsUnsealedHintsToTheirKeysRate(t *testing.T) {
 			taken += block.MaxHint
 		}
 	}
-	if burst := network.DefaultMaxBlockBytes * limits.LiveBurst.Seconds() / limits.OwnBurst.Seconds(); taken < network.DefaultMaxBlockBytes || taken > burst {
+	if burst := network.DefaultMaxBlockBytes * log.LiveBurst.Seconds() / log.OwnBurst.Seconds(); taken < network.DefaultMaxBlockBytes || taken > burst {
 		t.Errorf("%.0f bytes were taken, with a burst of %.0f", taken, burst)
 	}
 	if got := n.bulk.Admit(w.signHint(2, 1, 0, 3)); got != spread.Wanted {

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk"
-	"github.com/larkcast/larkcast/internal/core/chain/intake"
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/catchup"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/publish"
 	"github.com/larkcast/larkcast/internal/core/mesh"
@@ -73,7 +73,7 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 // The next poll would come up to a tick later, and most likely go to the node's own side.
 func (c *Chain) met(p *peer.Peer) {
 	c.node.Trust.Met(p)
-	if !c.node.Sync.Starting() && c.heads.Count(func(r *peers.Row) bool { return !r.Chosen }) < local.Panel {
+	if !c.node.Sync.Starting() && c.heads.Count(func(r *peers.Row) bool { return !r.Chosen }) < log.Panel {
 		c.heads.Ask(p, false)
 	}
 }
@@ -88,7 +88,7 @@ func (c *Chain) Owner() bulk.Owner { return owner{c.wants, c.keys} }
 
 // owner is the two parts that have bodies moved.
 type owner struct {
-	*intake.Wants
+	*catchup.Wants
 	keys *publish.Keys
 }
 

@@ -4,13 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/endings"
-	"github.com/larkcast/larkcast/internal/core/chain/history"
-	"github.com/larkcast/larkcast/internal/core/chain/intake"
-	"github.com/larkcast/larkcast/internal/core/chain/local"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/catchup"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/publish"
-	"github.com/larkcast/larkcast/internal/core/chain/readiness"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -25,7 +21,7 @@ const (
 // Status is what an operator or an API wants to know of the chain.
 type Status struct {
 	Ready bool
-	Why   readiness.Reason // empty when ready
+	Why   catchup.Reason // empty when ready
 
 	// BacklogBlocks counts the blocks known to be missing, and BacklogBytes estimates their size.
 	BacklogBlocks, BacklogBytes uint64
@@ -43,8 +39,8 @@ type Status struct {
 	Departed []ident.Key
 	// Overruled has some of the node's own producers that most trusted nodes have sealed.
 	Overruled []ident.Key
-	Declined  []intake.Declined
-	Excluded  []endings.Exclusion
+	Declined  []catchup.Declined
+	Excluded  []catchup.Exclusion
 	// Evicted has the last of some runs of blocks that peers know of and no longer hold, though they have not expired.
 	Evicted []store.Position
 	// Unsupplied has some blocks that streams wait for, and that every peer in reach has passed without the body.
@@ -52,7 +48,7 @@ type Status struct {
 	// Capped has a version of some of the numbers whose further versions are left out, confirmed or not.
 	Capped []*block.Header
 	// Proposals has some of the checkpoint's positions at which history does not begin, and Proposed counts them all.
-	Proposals []history.Proposal
+	Proposals []catchup.Proposal
 	Proposed  int
 
 	publish.Status
@@ -77,11 +73,11 @@ func (c *Chain) Status() Status {
 		blocks, bytes := c.backlog(l)
 		s.BacklogBlocks, s.BacklogBytes = s.BacklogBlocks+blocks, s.BacklogBytes+bytes
 	}
-	if l, deferred := c.readiness.Spared(); l != nil && !deferred && slices.ContainsFunc(c.wants.Of(l), func(w *intake.Want) bool { return w.Missed && w.Owed() }) {
+	if l, deferred := c.readiness.Spared(); l != nil && !deferred && slices.ContainsFunc(c.wants.Of(l), func(w *catchup.Want) bool { return w.Missed && w.Owed() }) {
 		s.Spared = []ident.Key{l.Key}
 	}
 	for _, found := range c.pursuer.CurrentLags() {
-		if found.Producer != (ident.Key{}) && len(s.Lagging) < local.MaxNamed {
+		if found.Producer != (ident.Key{}) && len(s.Lagging) < log.MaxNamed {
 			s.Lagging = append(s.Lagging, found.Producer)
 		}
 	}
@@ -121,7 +117,7 @@ func (s Status) TimeLeft() time.Duration {
 
 // backlog counts what is missing of one producer while something of it is being served, or waits for a limit. Blocks that
 // have not been listed yet are taken to be like those that have.
-func (c *Chain) backlog(l *logs.Log) (blocks, bytes uint64) {
+func (c *Chain) backlog(l *log.Log) (blocks, bytes uint64) {
 	var owed uint64
 	for _, w := range c.wants.Of(l) {
 		if w.Owed() {

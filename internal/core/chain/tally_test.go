@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/replica"
+	"github.com/larkcast/larkcast/internal/core/chain/publish"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -341,7 +341,7 @@ func TestALateRelayedReceiptDoesNotCountAMachineTwice(t *testing.T) {
 	var late *wire.Receipt
 	producer.alter = func(m wire.Message) wire.Message {
 		if first, ok := m.(*wire.Confirm); ok && late == nil {
-			late = &wire.Receipt{Block: first.Block, Replica: oldKey, Sample: replica.SampleOf(body, first.Salt), Base: 1}
+			late = &wire.Receipt{Block: first.Block, Replica: oldKey, Sample: publish.SampleOf(body, first.Salt), Base: 1}
 		}
 		return m
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/trust"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -92,7 +92,7 @@ func TestTrustedNodesAloneConfirmABlockThatNoContactTakes(t *testing.T) {
 		n.alter = sayNothing
 	}
 	h := b.producer.publish(100_000)
-	if copies := local.Count(b.trusted[1:], func(n *node) bool { return n.holds(h) }); copies < b.network.Confirmations {
+	if copies := log.Count(b.trusted[1:], func(n *node) bool { return n.holds(h) }); copies < b.network.Confirmations {
 		t.Errorf("the block is confirmed with %d copies", copies)
 	}
 }
@@ -251,7 +251,7 @@ func TestContactsAndOneTrustedNodeCannotCutANodeOff(t *testing.T) {
 		w.parted = func(a, b int) bool { return (a == victim.index) != (b == victim.index) && max(a, b) < 5 }
 		w.nodes[5].alter = sayNothing
 		h := producer.publish(100_000)
-		if w.run(local.LateAfter); victim.holds(h) != (name != "nobody") {
+		if w.run(log.LateAfter); victim.holds(h) != (name != "nobody") {
 			t.Errorf("a node that trusts %s has the block: %v", name, victim.holds(h))
 		}
 	}

@@ -1,10 +1,9 @@
 package chain
 
 import (
-	"github.com/larkcast/larkcast/internal/core/chain/intake"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/catchup"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
-	"github.com/larkcast/larkcast/internal/core/chain/readiness"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -16,50 +15,50 @@ import (
 // No constructor may make such a call, since its target does not exist yet.
 type upcalls struct{ c *Chain }
 
-// logs.Observer
+// log.Observer
 
-func (u upcalls) Opened(l *logs.Log) {
+func (u upcalls) Opened(l *log.Log) {
 	u.c.wants.RecallPushes(l)
 	u.c.readiness.RecallActivity(l)
 }
 
-func (u upcalls) Refreshing(l *logs.Log) { u.c.bases.WeighHeld(l) }
+func (u upcalls) Refreshing(l *log.Log) { u.c.bases.WeighHeld(l) }
 
 // peers.Keys
 
 func (u upcalls) ErrandOf() *wire.Errand       { return u.c.keys.ErrandOf() }
 func (u upcalls) OverdueKeys() []wire.Producer { return u.c.keys.OverdueKeys() }
 
-// intake.Progress
+// catchup.Progress
 
-func (u upcalls) Alarm()                              { u.c.readiness.Alarm() }
-func (u upcalls) CreditBody(w *intake.Want, size int) { u.c.readiness.CreditBody(w, size) }
+func (u upcalls) Alarm()                               { u.c.readiness.Alarm() }
+func (u upcalls) CreditBody(w *catchup.Want, size int) { u.c.readiness.CreditBody(w, size) }
 
-func (u upcalls) OnJudged(l *logs.Log, lister *peer.Peer, got intake.Listing) {
+func (u upcalls) OnJudged(l *log.Log, lister *peer.Peer, got catchup.Listing) {
 	u.c.pursuer.OnJudged(l, lister, got)
 }
 
-func (u upcalls) NoteSaved(l *logs.Log, h *block.Header, published env.Time) {
+func (u upcalls) NoteSaved(l *log.Log, h *block.Header, published env.Time) {
 	u.c.readiness.NoteSaved(l, h, published)
 }
 
-func (u upcalls) StartSuspectsOld(l *logs.Log, seq uint64) bool {
+func (u upcalls) StartSuspectsOld(l *log.Log, seq uint64) bool {
 	return u.c.readiness.StartSuspectsOld(l, seq)
 }
 
-// intake.Receipts
+// catchup.Receipts
 
-func (u upcalls) AnswerRequests(l *logs.Log)   { u.c.receipts.AnswerRequests(l) }
-func (u upcalls) ObjectToRequests(l *logs.Log) { u.c.receipts.ObjectToRequests(l) }
+func (u upcalls) AnswerRequests(l *log.Log)   { u.c.receipts.AnswerRequests(l) }
+func (u upcalls) ObjectToRequests(l *log.Log) { u.c.receipts.ObjectToRequests(l) }
 
-// upkeep.Holds
+// catchup.Holds
 
 func (u upcalls) RenewHolds() []store.Hold                         { return u.c.keys.RenewHolds() }
 func (u upcalls) Unconfirmed(r peers.Respondents) []store.Position { return u.c.keys.Unconfirmed(r) }
 func (u upcalls) NoteDamaged(h *block.Header)                      { u.c.keys.NoteDamaged(h) }
 
-// readiness.Places
+// catchup.Places
 
-func (u upcalls) ForgetPlaces()                        { u.c.keys.ForgetPlaces() }
-func (u upcalls) TakePlaces(forced bool)               { u.c.keys.TakePlaces(forced) }
-func (u upcalls) HoleWatchdogs() []*readiness.Watchdog { return u.c.keys.HoleWatchdogs() }
+func (u upcalls) ForgetPlaces()                      { u.c.keys.ForgetPlaces() }
+func (u upcalls) TakePlaces(forced bool)             { u.c.keys.TakePlaces(forced) }
+func (u upcalls) HoleWatchdogs() []*catchup.Watchdog { return u.c.keys.HoleWatchdogs() }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/publish"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -115,7 +115,7 @@ func TestAPlainPrintShowsACrowdedNumberAsAFullSet(t *testing.T) {
 	n, asker, told := w.nodes[4], w.nodes[5], false
 	n.alter = func(m wire.Message) wire.Message {
 		heads, ok := m.(*wire.Heads)
-		told = told || ok && len(heads.Heads) > 0 && heads.Heads[0].Tip == uint32(logs.Mix(1))
+		told = told || ok && len(heads.Heads) > 0 && heads.Heads[0].Tip == uint32(log.Mix(1))
 		return m
 	}
 	n.receive(asker, &wire.Digest{Nonce: 0})

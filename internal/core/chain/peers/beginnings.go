@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxInquiries bounds the producers of which peers are asked where they begin. More make room sooner, and lengthen each exchange.
-	maxInquiries = 4 * local.MaxListed
+	maxInquiries = 4 * log.MaxListed
 	// inquiryTurn is how long one of them keeps its place. It must be enough to hear most respondents.
 	inquiryTurn = time.Minute
 )

@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -71,7 +71,7 @@ func (h bootstrapHosts) size() int {
 	for addr, key := range h {
 		family := addr.Addr().Is4()
 		families[family][addr] = key
-		unknown[family] += local.One(key == ident.Key{})
+		unknown[family] += log.One(key == ident.Key{})
 	}
 	size := max(1, len(h.keys()))
 	for family, hosts := range families {
@@ -148,7 +148,7 @@ func (mem *Memory) mostBootstrap(has func(*Row) bool) bool {
 		for _, hosts := range sets {
 			all += hosts.size()
 			for key := range hosts.keys() {
-				answered += local.One(key == mem.node.Self || mem.heads.Count(func(r *Row) bool { return r.Peer.Key == key && has(r) }) > 0)
+				answered += log.One(key == mem.node.Self || mem.heads.Count(func(r *Row) bool { return r.Peer.Key == key && has(r) }) > 0)
 			}
 		}
 		return all == 0 || quorum.OverHalf(answered, all)

@@ -3,7 +3,7 @@ package peers
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/mesh/ask"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -19,7 +19,7 @@ const (
 
 // Claim is a peer's head that goes beyond this node's. Nothing is believed of it without a signed header
 // and a body. It is met once the node has all of it, and expires if the peer does not serve it.
-// The table only keeps claims. heads.Pursuer makes, changes and drops them.
+// The table only keeps claims. catchup.Pursuer makes, changes and drops them.
 type Claim struct {
 	wire.Head
 	Row   *Row
@@ -76,7 +76,7 @@ func (tb *Table) First(cl *Claim) uint64 {
 }
 
 // ClaimOf returns a row's claim on a producer, or nil.
-func (tb *Table) ClaimOf(l *logs.Log, r *Row) *Claim {
+func (tb *Table) ClaimOf(l *log.Log, r *Row) *Claim {
 	if i := slices.IndexFunc(tb.Claims(l), func(cl *Claim) bool { return cl.Row == r }); i >= 0 {
 		return tb.Claims(l)[i]
 	}
@@ -84,19 +84,19 @@ func (tb *Table) ClaimOf(l *logs.Log, r *Row) *Claim {
 }
 
 // FromSigner reports whether a claim's peer can sign with the producer's key.
-func (cl *Claim) FromSigner(l *logs.Log) bool { return cl.Signs || cl.Row.Peer.Key == l.Key }
+func (cl *Claim) FromSigner(l *log.Log) bool { return cl.Signs || cl.Row.Peer.Key == l.Key }
 
 // Backs reports whether a claim's word is enough for an open key's blocks. That of the key's own node counts only
 // once it has applied the removal too. Until then it goes on signing, and the removal would have no effect.
-func (cl *Claim) Backs(l *logs.Log) bool {
+func (cl *Claim) Backs(l *log.Log) bool {
 	return cl.Row.Chosen && (cl.Closed || !cl.FromSigner(l))
 }
 
 // Claimed returns the producers that have claims.
-func (tb *Table) Claimed() []*logs.Log { return tb.claimed }
+func (tb *Table) Claimed() []*log.Log { return tb.claimed }
 
 // Claims returns the claims on a producer.
-func (tb *Table) Claims(l *logs.Log) []*Claim { return tb.claimsBy.Of(l).claims }
+func (tb *Table) Claims(l *log.Log) []*Claim { return tb.claimsBy.Of(l).claims }
 
 // claimSet is the claims on one producer.
 type claimSet struct {
@@ -105,7 +105,7 @@ type claimSet struct {
 }
 
 // AddClaim enters a claim, unless its peer is one that the node did not choose and has its share of them.
-func (tb *Table) AddClaim(l *logs.Log, cl *Claim) bool {
+func (tb *Table) AddClaim(l *log.Log, cl *Claim) bool {
 	r := cl.Row
 	if stranger := !r.Chosen && (!tb.node.Sync.Starting() || tb.Crowded()); stranger && r.ClaimCount >= maxHintedClaims {
 		return false
@@ -119,7 +119,7 @@ func (tb *Table) AddClaim(l *logs.Log, cl *Claim) bool {
 }
 
 // KeepClaims drops the claims on a producer that do not stand.
-func (tb *Table) KeepClaims(l *logs.Log, stands func(*Claim) bool) {
+func (tb *Table) KeepClaims(l *log.Log, stands func(*Claim) bool) {
 	set := tb.claimsBy.Of(l)
 	set.claims = slices.DeleteFunc(set.claims, func(cl *Claim) bool {
 		if stands(cl) {
@@ -133,7 +133,7 @@ func (tb *Table) KeepClaims(l *logs.Log, stands func(*Claim) bool) {
 
 // ForgetUnclaimed takes the producers that have no claim left out of Claimed.
 func (tb *Table) ForgetUnclaimed() {
-	tb.claimed = slices.DeleteFunc(tb.claimed, func(l *logs.Log) bool {
+	tb.claimed = slices.DeleteFunc(tb.claimed, func(l *log.Log) bool {
 		tb.claimsBy.Of(l).claimed = len(tb.Claims(l)) > 0
 		return !tb.claimsBy.Of(l).claimed
 	})

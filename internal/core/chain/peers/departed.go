@@ -3,7 +3,7 @@ package peers
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
@@ -15,5 +15,5 @@ func (tb *Table) DepartedKeys() []ident.Key { return tb.keysOf(&tb.departed) }
 
 // IdentifiesDeparted reports whether the first such keys were reported a moment ago, and a header has yet to show one of them.
 func (tb *Table) IdentifiesDeparted() bool {
-	return tb.node.Now()-tb.firstDeparted < local.TickEvery && slices.ContainsFunc(tb.departed, func(s *stranger) bool { return s.key == ident.Key{} })
+	return tb.node.Now()-tb.firstDeparted < log.TickEvery && slices.ContainsFunc(tb.departed, func(s *stranger) bool { return s.key == ident.Key{} })
 }

@@ -7,8 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/mesh/ask"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
@@ -136,9 +135,9 @@ func (tb *Table) Proceed(a Answer) (first bool) {
 		}
 	}
 	if tb.node.Sync.Starting() || tb.kept > r.Heard {
-		tb.node.ReviewWithin(local.ReviewSoon)
+		tb.node.ReviewWithin(log.ReviewSoon)
 	} else if len(r.queries) > 0 {
-		tb.node.ReviewWithin(local.ReviewEvery)
+		tb.node.ReviewWithin(log.ReviewEvery)
 	}
 	return first
 }
@@ -156,7 +155,7 @@ func salted(m *wire.Heads, salt uint32) *wire.Heads {
 // WellFormed reports whether a head's numbers are in order.
 func WellFormed(h wire.Head) bool {
 	begins := 1 <= h.Base && h.Base <= h.Start && h.Start <= h.Through+1
-	ends := h.Settled <= h.Through && h.Through <= h.Top && h.Top <= logs.MaxSeq
+	ends := h.Settled <= h.Through && h.Through <= h.Top && h.Top <= log.MaxSeq
 	return begins && ends
 }
 
@@ -170,7 +169,7 @@ func (tb *Table) split(r *Row, names ident.Subtree, m *wire.Heads) {
 	spare := !tb.node.Sync.Starting() && !m.Ready && tb.kept <= r.Heard
 	for _, i := range tb.node.Env.Rand.Perm(wire.Parts) {
 		if tb.SplitsInto(names, m, i) {
-			if r.queries = append(r.queries, query{names: logs.Part(names, i), nonce: tb.node.Env.Rand.Uint32()}); spare {
+			if r.queries = append(r.queries, query{names: log.Part(names, i), nonce: tb.node.Env.Rand.Uint32()}); spare {
 				return
 			}
 		}
@@ -182,7 +181,7 @@ func (tb *Table) SplitsInto(names ident.Subtree, m *wire.Heads, part int) bool {
 	if m.Split&(1<<part) == 0 || names.Depth+wire.PartBits >= ident.MaxDepth {
 		return false
 	}
-	_, listed := tb.logs.FirstIn(logs.Part(names, part))
+	_, listed := tb.logs.FirstIn(log.Part(names, part))
 	return listed
 }
 
@@ -190,7 +189,7 @@ func (tb *Table) SplitsInto(names ident.Subtree, m *wire.Heads, part int) bool {
 func (tb *Table) OnHint(from *peer.Peer) {
 	switch r := tb.Find(from); {
 	case tb.node.Sync.Starting() && (r == nil || r.State == Unasked): // the start decides whom it asks, and when
-	case r != nil && tb.node.Now()-r.Asked < local.TickEvery/2:
+	case r != nil && tb.node.Now()-r.Asked < log.TickEvery/2:
 	case r == nil && tb.Count(func(r *Row) bool { return !r.Chosen }) >= maxHinted:
 		tb.node.Env.Count("drop_hint_too_many")
 	default:
@@ -206,7 +205,7 @@ func (tb *Table) ReviewRows() {
 		if tb.node.Sync.Starting() {
 			return r.Peer.Gone && len(tb.rows) > maxStartRows
 		}
-		latelySilent := r.State == Silent && now-r.GaveUp < local.FreshFor
+		latelySilent := r.State == Silent && now-r.GaveUp < log.FreshFor
 		swept := r.Chosen && now < tb.kept
 		needed := r.State == Asking || r.Fresh(now) || latelySilent || swept
 		return !needed || r.Peer.Gone
@@ -217,7 +216,7 @@ func (tb *Table) ReviewRows() {
 func (tb *Table) Poll() {
 	tb.node.Store.NoteCutOff(tb.memory.Outnumbered(), tb.node.Now())
 	if tb.node.Table.BehindSentries() && !slices.ContainsFunc(tb.node.Contacts(), tb.StandsForNetwork) {
-		tb.PollMore(len(tb.node.Contacts()), local.TickEvery/2) // one ready sentry keeps the node in touch
+		tb.PollMore(len(tb.node.Contacts()), log.TickEvery/2) // one ready sentry keeps the node in touch
 	}
 	near, far := tb.node.Pick(tb.node.Neighbours()), tb.node.FarContact()
 	if far == nil {
@@ -226,7 +225,7 @@ func (tb *Table) Poll() {
 	// In a partition most contacts are out of reach, and chance would be slow to find one that is not.
 	var lastHeard *peer.Peer
 	now, contacts := tb.node.Now(), tb.node.Contacts()
-	if len(contacts) > 0 && tb.Count(func(r *Row) bool { return r.HasSay() && now-r.Heard <= local.TickEvery }) == 0 {
+	if len(contacts) > 0 && tb.Count(func(r *Row) bool { return r.HasSay() && now-r.Heard <= log.TickEvery }) == 0 {
 		lastHeard = slices.MaxFunc(contacts, func(a, b *peer.Peer) int { return cmp.Compare(a.Heard, b.Heard) })
 	}
 	for _, p := range [...]*peer.Peer{near, far, lastHeard, tb.node.Pick(tb.node.Table.Private())} {
@@ -255,7 +254,7 @@ func (tb *Table) PollMore(n int, within time.Duration) {
 // Sweep asks all the given peers that have not been asked since a time. It reports whether each has
 // answered or is silent.
 func (tb *Table) Sweep(peers []*peer.Peer, since env.Time) (done bool) {
-	tb.kept, done = tb.node.Now()+2*local.ReviewEvery, true
+	tb.kept, done = tb.node.Now()+2*log.ReviewEvery, true
 	for _, p := range peers {
 		r := tb.Find(p)
 		if p.Gone || r != nil && r.Chosen && max(r.AsOf, r.GaveUp) >= since {
@@ -277,7 +276,7 @@ func (tb *Table) withSkips(names ident.Subtree, sums [wire.Parts]uint32) [wire.P
 	due := append(tb.keys.OverdueKeys(), tb.logs.SkipsInTurn()...)
 	due = slices.AppendSeq(due, maps.Keys(tb.inquiries.byName))
 	for i := range sums {
-		within := logs.Part(names, i)
+		within := log.Part(names, i)
 		if slices.ContainsFunc(due, func(name wire.Producer) bool { return within.Bits <= uint64(name) && uint64(name) <= within.Last() }) {
 			sums[i]++
 		}
@@ -294,7 +293,7 @@ func (tb *Table) BlindTo(m *wire.Errand) bool {
 }
 
 // RequestHeaders sends a List, if there is anything to ask for.
-func (tb *Table) RequestHeaders(l *logs.Log, of *peer.Peer, nonce uint32, spans []wire.Span, forks bool) {
+func (tb *Table) RequestHeaders(l *log.Log, of *peer.Peer, nonce uint32, spans []wire.Span, forks bool) {
 	m := &wire.List{Producer: l.Name, Nonce: nonce, Forks: forks, Spans: spans}
 	if forks {
 		// Forks that lie before either node's history would make the sums differ for ever.

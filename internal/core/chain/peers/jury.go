@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/env"
 )
@@ -23,7 +23,7 @@ func (mem *Memory) SeatJury(has func(*Row) bool) {
 		return
 	}
 	for _, r := range mem.heads.Rows() {
-		if len(mem.jury) < local.Panel && has(r) && r.Vouches() && !slices.Contains(mem.node.PrivatePeers, r.Peer.Key) {
+		if len(mem.jury) < log.Panel && has(r) && r.Vouches() && !slices.Contains(mem.node.PrivatePeers, r.Peer.Key) {
 			mem.jury = append(mem.jury, r)
 		}
 	}
@@ -49,8 +49,8 @@ func (mem *Memory) SureQuorum(has func(*Row) bool, doubt bool) bool {
 	if mem.hadMajority && mem.RemembersOthers() {
 		return mem.Quorum(has)
 	}
-	heard := local.Count(mem.jury, func(r *Row) bool { return r.MadeSure })
-	against := local.Count(mem.jury, func(r *Row) bool { return r.MadeSure && r.Outnumbered })
+	heard := log.Count(mem.jury, func(r *Row) bool { return r.MadeSure })
+	against := log.Count(mem.jury, func(r *Row) bool { return r.MadeSure && r.Outnumbered })
 	overruled := (against > 0 || doubt && len(mem.jury) > 0) && !quorum.OverHalf(heard-against, heard)
 	return mem.quorum(has, func(r *Row) bool { return has(r) && !r.Outnumbered && !overruled })
 }
@@ -63,7 +63,7 @@ func (mem *Memory) LastCallFor(r *Row) time.Duration {
 	if mem.lastCall == 0 || !mem.Juror(r) {
 		return 0
 	}
-	return min(mem.node.Now()-mem.lastCall+local.ReviewEvery, local.FreshFor)
+	return min(mem.node.Now()-mem.lastCall+log.ReviewEvery, log.FreshFor)
 }
 
 // LastCallBefore reports whether the start made its last call before a time.
@@ -78,7 +78,7 @@ func (mem *Memory) AwaitsLastCall() bool {
 	for _, r := range mem.heads.Rows() {
 		switch {
 		case !mem.Juror(r) || !r.Vouches() || r.MadeSure && r.Outnumbered:
-		case r.MadeSure && r.AsOf >= mem.lastCall && (!r.Unsure || r.AsOf >= mem.lastCall+local.FreshFor+local.TickEvery):
+		case r.MadeSure && r.AsOf >= mem.lastCall && (!r.Unsure || r.AsOf >= mem.lastCall+log.FreshFor+log.TickEvery):
 			sure++
 		default:
 			pending = append(pending, r)
@@ -88,7 +88,7 @@ func (mem *Memory) AwaitsLastCall() bool {
 		return false
 	}
 	for _, r := range pending {
-		if now-r.Heard >= local.ReviewEvery/2 {
+		if now-r.Heard >= log.ReviewEvery/2 {
 			mem.heads.Ask(r.Peer, false)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
@@ -108,7 +108,7 @@ func (mem *Memory) takeMemory(peers []store.Peer) {
 func (mem *Memory) KnewSeveral() bool { return mem.several }
 
 // Full reports whether the memory has no room for another node.
-func (mem *Memory) Full() bool { return len(mem.others)+local.One(mem.self) == maxRemembered }
+func (mem *Memory) Full() bool { return len(mem.others)+log.One(mem.self) == maxRemembered }
 
 // HasNewcomer reports whether the memory has room, and lacks this node or a peer that belongs in it.
 func (mem *Memory) HasNewcomer() bool {
@@ -150,13 +150,13 @@ func (mem *Memory) Majority() (peers []*peer.Peer, most int) {
 // CutOff reports whether this node and the peers that answer it are not most of the network.
 func (mem *Memory) CutOff() bool {
 	peers, most := mem.Majority()
-	return 1+len(peers)-local.Count(peers, (*peer.Peer).Suspect) < most
+	return 1+len(peers)-log.Count(peers, (*peer.Peer).Suspect) < most
 }
 
 // HeardSince counts this node and the peers heard since a time, and the nodes that stand for the network.
 func (mem *Memory) HeardSince(since env.Time) (heard, of int) {
 	peers, _ := mem.Majority()
-	return 1 + local.Count(peers, func(p *peer.Peer) bool { return p.Heard >= since }), 1 + max(len(peers), len(mem.others))
+	return 1 + log.Count(peers, func(p *peer.Peer) bool { return p.Heard >= since }), 1 + max(len(peers), len(mem.others))
 }
 
 // Remember adds the node's peers to its memory.
@@ -182,7 +182,7 @@ func (mem *Memory) Remember() {
 	latestFirst := func(a, b store.Peer) int { return cmp.Compare(mem.seen[b.Key], mem.seen[a.Key]) }
 	for _, old := range slices.SortedStableFunc(slices.Values(mem.others), latestFirst) {
 		present := slices.ContainsFunc(all, func(p store.Peer) bool { return p.Key == old.Key })
-		crowded := local.Count(all, func(p store.Peer) bool { return p.Addr == old.Addr }) >= keysPerAddress
+		crowded := log.Count(all, func(p store.Peer) bool { return p.Addr == old.Addr }) >= keysPerAddress
 		if HasKey(old) && mem.lately(old.Key) && !present && !crowded {
 			all = append(all, old)
 		}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
@@ -91,7 +91,7 @@ func (mem *Memory) CountSilent() {
 func (mem *Memory) missesAQuarter() bool {
 	silent := 0
 	for _, c := range mem.contacts {
-		silent += local.One(c.silent)
+		silent += log.One(c.silent)
 	}
 	return quorum.OverAQuarter(silent, len(mem.contacts))
 }
@@ -166,10 +166,10 @@ func (mem *Memory) lostMost(heardBefore env.Time, withNAT bool) bool {
 	slices.Sort(silent)
 	slices.Sort(members)
 	slices.Sort(present)
-	self := local.One(withNAT || mem.node.Table.Dialable(nil))
+	self := log.One(withNAT || mem.node.Table.Dialable(nil))
 	for i, first := range silent {
 		lost, left := countUpTo(silent, first+suddenly)-i, self+countUpTo(present, first)
-		left += local.Count(stopped, func(c *contact) bool { return mem.presentSince(c) <= first && first < c.heard })
+		left += log.Count(stopped, func(c *contact) bool { return mem.presentSince(c) <= first && first < c.heard })
 		if quorum.OverHalf(lost, lost+left) && (anyNear(members, first) || !mem.producersStayed(first, heardBefore)) {
 			return true
 		}
@@ -211,8 +211,8 @@ func (mem *Memory) MayBeOutnumbered() bool {
 		return !mem.waived
 	}
 	now := mem.node.Now()
-	if stale := now - local.FreshFor/2; now-mem.doubted >= local.TickEvery/4 {
-		mem.doubted, mem.unsure = now, mem.outnumberedWithout(now-local.FreshFor)
+	if stale := now - log.FreshFor/2; now-mem.doubted >= log.TickEvery/4 {
+		mem.doubted, mem.unsure = now, mem.outnumberedWithout(now-log.FreshFor)
 		if mem.outnumberedWithout(stale) {
 			mem.pingUnheard(stale)
 		}
@@ -226,7 +226,7 @@ func (mem *Memory) UnsureWithin(within time.Duration) bool {
 	if mem.outnumbered || !mem.outnumberedWithout(now-within) {
 		return mem.Outnumbered()
 	}
-	if now-mem.called >= local.TickEvery {
+	if now-mem.called >= log.TickEvery {
 		mem.called = now
 		mem.pingUnheard(now - within)
 	}

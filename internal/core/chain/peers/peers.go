@@ -15,8 +15,7 @@ package peers
 import (
 	"net/netip"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -24,15 +23,15 @@ import (
 
 // Table is the peers' heads, as far as they go beyond this node's.
 type Table struct {
-	node   *local.Node
-	logs   *logs.Set
+	node   *log.Node
+	logs   *log.Set
 	memory *Memory
 	keys   Keys
 
 	rows      []*Row
 	relayed   []*Row
 	byPeer    peer.Slot[*Row]
-	claimed   []*logs.Log // those that have claims
+	claimed   []*log.Log // those that have claims
 	claims    int
 	crowdedAt int // is crowdedClaims
 	// kept is until when rows stay in the table, however old, because a sweep counts on them.
@@ -41,7 +40,7 @@ type Table struct {
 	trustedSince env.Time
 	// compareAll is until when a ready node compares closed producers too, since it may have just listed one.
 	compareAll env.Time
-	claimsBy   logs.Slot[claimSet]
+	claimsBy   log.Slot[claimSet]
 	unlisted   unlisted
 	// departed is like unlisted, for the keys that those peers have removed. firstDeparted is when it got its first.
 	departed      unlisted
@@ -69,7 +68,7 @@ type Config struct {
 }
 
 // New returns an empty Table, and a Memory that is empty until Recall.
-func New(node *local.Node, set *logs.Set, keys Keys, c Config) (*Table, *Memory) {
+func New(node *log.Node, set *log.Set, keys Keys, c Config) (*Table, *Memory) {
 	tb := &Table{node: node, logs: set, keys: keys, checkpointed: c.Checkpointed, crowdedAt: crowdedClaims}
 	tb.memory = newMemory(node, tb, c.Bootstrap, c.File, c.Lost)
 	return tb, tb.memory

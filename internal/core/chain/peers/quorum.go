@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
@@ -19,7 +19,7 @@ import (
 // Invariant: a start ends only once the disk has them, and until the memory is full each newcomer is written at
 // once. A node that came back remembering few would take those few for the network.
 type Memory struct {
-	node  *local.Node
+	node  *log.Node
 	heads *Table
 
 	others  []store.Peer // replaced, never changed
@@ -51,7 +51,7 @@ type Memory struct {
 }
 
 // newMemory returns a Memory that is empty until Recall. file is the addresses of the peers file, and lost says that those are damaged.
-func newMemory(node *local.Node, heads *Table, bootstrap []BootstrapName, file []netip.AddrPort, lost bool) *Memory {
+func newMemory(node *log.Node, heads *Table, bootstrap []BootstrapName, file []netip.AddrPort, lost bool) *Memory {
 	mem := &Memory{node: node, heads: heads, contacts: map[ident.Key]*contact{}}
 	mem.bootstrap, mem.file, mem.lost = bootstrap, file, lost
 	mem.seen = map[ident.Key]env.Time{}
@@ -88,9 +88,9 @@ func (mem *Memory) quorum(has, mayVouch func(*Row) bool) bool {
 // ReadyNeeded returns how many ready peers make a quorum. A network that needs fewer replicas may have no more.
 func (mem *Memory) ReadyNeeded() int {
 	if n := mem.node.Network.Confirmations; n > 0 {
-		return min(n, local.Several)
+		return min(n, log.Several)
 	}
-	return local.Several
+	return log.Several
 }
 
 // ReadySubnets is subnets for the ready peers among some rows.
@@ -105,7 +105,7 @@ func (mem *Memory) subnets(has func(*Row) bool) int {
 	public := mem.inPublicNetwork()
 	var keys []ident.Key // a peer that has moved may have a row for each address
 	for _, r := range mem.heads.Rows() {
-		if len(subnets) == local.Several {
+		if len(subnets) == log.Several {
 			break
 		}
 		if !r.Chosen || !has(r) || slices.Contains(keys, r.Peer.Key) || slices.Contains(mem.node.PrivatePeers, r.Peer.Key) {
@@ -130,7 +130,7 @@ func (mem *Memory) inPublicNetwork() bool {
 	}
 	return mem.heads.Count(func(r *Row) bool { return public(r.Peer.Addr) }) > 0 ||
 		slices.ContainsFunc(mem.others, func(known store.Peer) bool { return public(known.Addr) && !mem.isSelf(known) }) ||
-		quorum.OverHalf(local.Count(listed, public), len(listed))
+		quorum.OverHalf(log.Count(listed, public), len(listed))
 }
 
 // mostRemembered reports whether the rows are over half of the nodes that this one remembers. A reachable
@@ -155,7 +155,7 @@ func (mem *Memory) mostRemembered(has func(*Row) bool) bool {
 			answered[peers[i].Key] = true
 		}
 	}
-	return quorum.OverHalf(len(answered)+local.One(self), all+local.One(self))
+	return quorum.OverHalf(len(answered)+log.One(self), all+log.One(self))
 }
 
 // AwaitsUnlocated reports whether a listed or remembered node has not answered, though the roll call may miss nobody:

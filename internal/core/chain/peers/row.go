@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 )
@@ -72,14 +72,14 @@ const digestPatience = 600 * time.Millisecond
 
 // MayList takes one List from what the peer may be sent, and reports whether there was room.
 func (r *Row) MayList(now env.Time) bool {
-	return r.lists.Take(now, 1, local.ListRate, local.ListBurst)
+	return r.lists.Take(now, 1, log.ListRate, log.ListBurst)
 }
 
 // Patience returns the longest that one Digest to the peer is waited for.
 func (r *Row) Patience() time.Duration { return digestPatience + 2*r.Peer.SchedDelay() }
 
 // Fresh reports whether the peer has answered within FreshFor.
-func (r *Row) Fresh(now env.Time) bool { return now-r.Heard <= local.FreshFor }
+func (r *Row) Fresh(now env.Time) bool { return now-r.Heard <= log.FreshFor }
 
 // Answers reports whether a row stands for what its peer holds now: it is fresh, and no Digest is overdue.
 func (r *Row) Answers(now env.Time) bool {
@@ -93,7 +93,7 @@ func (r *Row) Untried() bool { return r.Chosen && max(r.AsOf, r.GaveUp) < 0 }
 func (tb *Table) Crowded() bool { return tb.claims >= tb.crowdedAt }
 
 // Count returns how many rows match.
-func (tb *Table) Count(match func(*Row) bool) int { return local.Count(tb.rows, match) }
+func (tb *Table) Count(match func(*Row) bool) int { return log.Count(tb.rows, match) }
 
 // Drop forgets what some peers have said.
 func (tb *Table) Drop(match func(*Row) bool) {
@@ -114,7 +114,7 @@ func (tb *Table) Drop(match func(*Row) bool) {
 func (tb *Table) Enter(p *peer.Peer) *Row {
 	r := tb.Find(p)
 	if r == nil {
-		r = &Row{Peer: p, Heard: -local.FreshFor - 1, AsOf: -env.Never, GaveUp: -env.Never, Remembered: tb.memory.Remembers(p)}
+		r = &Row{Peer: p, Heard: -log.FreshFor - 1, AsOf: -env.Never, GaveUp: -env.Never, Remembered: tb.memory.Remembers(p)}
 		r.Chosen = r.Remembered && tb.node.Sync.Starting()
 		tb.rows, *tb.byPeer.Of(p) = append(tb.rows, r), r
 	}

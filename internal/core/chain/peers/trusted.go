@@ -3,8 +3,7 @@ package peers
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -36,8 +35,8 @@ func (tb *Table) AllAnswered(keys []ident.Key) bool {
 // if it is listed, but never alone. Any two such majorities meet, whatever the nodes remember.
 func (tb *Table) MostListed(has func(*Row) bool) bool {
 	trusted := tb.node.Trust
-	answered := local.Count(trusted.Listed(), func(key ident.Key) bool { return tb.AnyOf(key, has) })
-	return answered > 0 && quorum.OverHalf(answered+local.One(trusted.SelfListed()), len(trusted.Listed()))
+	answered := log.Count(trusted.Listed(), func(key ident.Key) bool { return tb.AnyOf(key, has) })
+	return answered > 0 && quorum.OverHalf(answered+log.One(trusted.SelfListed()), len(trusted.Listed()))
 }
 
 // denies reports whether a row's peer is ready without an unlisted producer's blocks.
@@ -60,7 +59,7 @@ func (tb *Table) reviewTrusted() {
 		return
 	}
 	if tb.disputesUnlisted() {
-		tb.AskTrusted(tb.node.Now() - local.TickEvery)
+		tb.AskTrusted(tb.node.Now() - log.TickEvery)
 	}
 	if tb.trustedSince != 0 && tb.AskTrusted(tb.trustedSince) {
 		tb.trustedSince = 0
@@ -71,7 +70,7 @@ func (tb *Table) reviewTrusted() {
 // It reports whether that is so.
 func (tb *Table) AskTrusted(since env.Time) (heard bool) {
 	tb.trustedSince = max(tb.trustedSince, since)
-	if tb.node.Now()-since >= local.AnswerWait {
+	if tb.node.Now()-since >= log.AnswerWait {
 		return true
 	}
 	answered := 0
@@ -83,7 +82,7 @@ func (tb *Table) AskTrusted(since env.Time) (heard bool) {
 		}
 	}
 	if heard = answered == len(tb.node.DialedTrusted()); !heard {
-		tb.node.ReviewWithin(local.ReviewEvery)
+		tb.node.ReviewWithin(log.ReviewEvery)
 	}
 	return heard
 }
@@ -102,11 +101,11 @@ func (tb *Table) FollowTrusted() {
 }
 
 // heldByTrusted is HeldByMost by the word of two trusted nodes, or of the only one.
-func (tb *Table) heldByTrusted(l *logs.Log, through func(*Claim) uint64) uint64 {
+func (tb *Table) heldByTrusted(l *log.Log, through func(*Claim) uint64) uint64 {
 	held := tb.claimedBy(l, func(r *Row) bool { return r.HasSay() && tb.Trusted(r) }, through)
 	if len(held) == 0 {
 		return 0
 	}
-	seconded, _ := quorum.Highest(held, min(local.Seconded, len(tb.node.TrustedKeys())))
+	seconded, _ := quorum.Highest(held, min(log.Seconded, len(tb.node.TrustedKeys())))
 	return seconded
 }

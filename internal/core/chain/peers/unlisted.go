@@ -4,8 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
@@ -66,24 +65,24 @@ func (tb *Table) NoteUnlisted(r *Row, h wire.Head) {
 	if s.key == (ident.Key{}) {
 		tb.node.Uplink.Send(r.Peer, wire.Control, &wire.List{Producer: s.name, Spans: []wire.Span{{First: h.Top, Last: h.Top}}})
 	}
-	tb.node.ReviewWithin(local.ReviewEvery)
+	tb.node.ReviewWithin(log.ReviewEvery)
 }
 
 // Identify takes a peer's headers of an unlisted producer, which show its key. If the node has a log of that and the peer's
 // budget allows, it returns the log: the headers then show which blocks the node goes without.
-func (tb *Table) Identify(from *peer.Peer, m *wire.Headers) *logs.Log {
+func (tb *Table) Identify(from *peer.Peer, m *wire.Headers) *log.Log {
 	s, own := tb.unlisted.find(m.Producer), tb.logs.Find(m.Producer)
 	if other := tb.departed.find(m.Producer); s == nil || other != nil && s.key != (ident.Key{}) {
 		s = other
 	}
 	switch {
-	case own != nil && tb.node.Charge(from, local.RequestCost):
+	case own != nil && tb.node.Charge(from, log.RequestCost):
 		if s != nil {
 			s.key = own.Key
 		}
 		return own
 	case s != nil && s.key != ident.Key{}:
-	case s == nil || len(m.Entries) == 0 || !tb.node.Charge(from, local.RequestCost):
+	case s == nil || len(m.Entries) == 0 || !tb.node.Charge(from, log.RequestCost):
 		tb.node.Env.Count("drop_headers_unwelcome")
 	case wire.ProducerOf(m.Entries[0].Header.Producer) == s.name && tb.node.GenuineFrom(from, &m.Entries[0].Header):
 		s.key = m.Entries[0].Header.Producer
@@ -100,7 +99,7 @@ func (tb *Table) ReviewUnlisted() {
 func (tb *Table) dropOutdated(list *unlisted) {
 	*list = slices.DeleteFunc(*list, func(s *stranger) bool {
 		s.reports = slices.DeleteFunc(s.reports, func(r Report) bool { return r.Row.State == Dropped || r.heard < r.Row.AsOf })
-		return len(s.reports) == 0 && tb.node.Now()-s.heard > local.FreshFor // since must outlast the emptying of the table
+		return len(s.reports) == 0 && tb.node.Now()-s.heard > log.FreshFor // since must outlast the emptying of the table
 	})
 }
 
@@ -108,7 +107,7 @@ func (tb *Table) dropOutdated(list *unlisted) {
 func (tb *Table) settled(s *stranger, h wire.Head) bool {
 	own := tb.logs.Find(s.name)
 	return h.Start <= h.Counted && (!tb.logs.Keeps(own) || own.LacksLongHeld(&h) || h.Counted > own.Held() ||
-		(h.Top > own.Top || tb.logs.ShowsSibling(own, &h)) && tb.node.Now()-s.since >= local.SettleTime)
+		(h.Top > own.Top || tb.logs.ShowsSibling(own, &h)) && tb.node.Now()-s.since >= log.SettleTime)
 }
 
 // UnlistedKeys returns the active producers that the lists lack, on the word of two peers or the only one that answers.
@@ -117,7 +116,7 @@ func (tb *Table) UnlistedKeys() []ident.Key { return tb.keysOf(&tb.unlisted) }
 func (tb *Table) keysOf(list *unlisted) (keys []ident.Key) {
 	tb.dropOutdated(list)
 	for _, s := range *list {
-		if s.key != (ident.Key{}) && local.Count(s.reports, func(r Report) bool { return r.Row.Chosen }) >= max(1, min(2, tb.Count((*Row).HasSay))) {
+		if s.key != (ident.Key{}) && log.Count(s.reports, func(r Report) bool { return r.Row.Chosen }) >= max(1, min(2, tb.Count((*Row).HasSay))) {
 			keys = append(keys, s.key)
 		}
 	}
@@ -133,7 +132,7 @@ func (tb *Table) Reported(name wire.Producer) bool { return tb.unlisted.find(nam
 // LikelyUnlisted returns the unlisted producers of which a share of the peers hold blocks.
 func (tb *Table) LikelyUnlisted(enough quorum.Share) (likely []ident.Key) {
 	for _, s := range tb.unlisted { // whether or not they have held its block for long
-		if enough(local.Count(s.reports, func(r Report) bool { return r.Row.HasSay() }), tb.Count((*Row).HasSay)) {
+		if enough(log.Count(s.reports, func(r Report) bool { return r.Row.HasSay() }), tb.Count((*Row).HasSay)) {
 			likely = append(likely, s.key)
 		}
 	}
@@ -169,7 +168,7 @@ func (tb *Table) Unlisted() iter.Seq2[ident.Key, Holders] {
 	return func(yield func(ident.Key, Holders) bool) {
 		for _, s := range tb.unlisted {
 			holders := func(among func(*Row) bool) int {
-				return local.Count(s.reports, func(r Report) bool { return among(r.Row) && tb.settled(s, r.Head) })
+				return log.Count(s.reports, func(r Report) bool { return among(r.Row) && tb.settled(s, r.Head) })
 			}
 			if !tb.MostListed(s.denies) && !yield(s.key, holders) {
 				return

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/window"
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -53,7 +53,7 @@ func (ks *Keys) Admits(producer ident.Key, size int) error {
 
 // ahead returns how many drafts would have their turns before a key's next, if as many other keys go on waiting.
 func (ks *Keys) ahead(p *publisher) int {
-	others := local.Count(ks.waiting, func(other *publisher) bool { return other != p && len(other.drafts) > 0 })
+	others := log.Count(ks.waiting, func(other *publisher) bool { return other != p && len(other.drafts) > 0 })
 	return len(p.drafts) + others*(len(p.drafts)+1)
 }
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
 	"github.com/larkcast/larkcast/internal/core/bulk/hints"
-	"github.com/larkcast/larkcast/internal/core/chain/limits"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -133,7 +133,7 @@ func (ks *Keys) sendHint(b *Building, body []byte, behind int) {
 		return
 	}
 	seq := ks.expectedSeq(b, behind)
-	sent, within := p.sent.AfterBytes(n.Now(), size, n.Network.Limits, limits.OwnBurst)
+	sent, within := p.sent.AfterBytes(n.Now(), size, n.Network.Limits, log.OwnBurst)
 	if seq == 0 || !within || ks.networkBusy(ks.leaving(nil)) || !n.Bulk.MayHint() {
 		return
 	}

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
@@ -29,7 +29,7 @@ func formIn(version block.Version, parent block.LongLineage) form {
 //
 // A signer that keeps a record takes a number again only in the very header that it has signed, and that may be from before
 // the network file changed. A lost block's own bytes are no replacement, unless the signer will sign them as nothing else.
-func (ks *Keys) formsOf(p *publisher, l *logs.Log, d *draft, seq uint64, prev ident.Hash, parent block.LongLineage) (forms []form) {
+func (ks *Keys) formsOf(p *publisher, l *log.Log, d *draft, seq uint64, prev ident.Hash, parent block.LongLineage) (forms []form) {
 	versions := []block.Version{ks.node.Network.HeaderVersion, block.V2}
 	if latest := ks.logs.Latest(l); latest != nil { // V3 is never tried on a guess: some nodes might not read it
 		versions[1] = latest.Version
@@ -53,7 +53,7 @@ func (ks *Keys) formsOf(p *publisher, l *logs.Log, d *draft, seq uint64, prev id
 
 // formsBefore returns those in which a draft's body may have had its place already, going by the headers of that number and the
 // next. Any other links would give it another lineage, so that its descendants would no longer follow it.
-func (ks *Keys) formsBefore(p *publisher, l *logs.Log, d *draft, seq uint64, prev ident.Hash, parent block.LongLineage) (forms []form) {
+func (ks *Keys) formsBefore(p *publisher, l *log.Log, d *draft, seq uint64, prev ident.Hash, parent block.LongLineage) (forms []form) {
 	for _, twin := range ks.knownAt(p, l, seq) {
 		if twin.Hash == d.hash && twin.Prev == prev && twin.Parent == parent.Short {
 			return []form{formIn(twin.Version, twin.ParentLineage())}

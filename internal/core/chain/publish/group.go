@@ -5,8 +5,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
 	"github.com/larkcast/larkcast/internal/core/bulk/window"
-	"github.com/larkcast/larkcast/internal/core/chain/limits"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/shred"
@@ -32,7 +31,7 @@ func (ks *Keys) group(p *publisher, held func(following window.Load) bool) []*dr
 	for ; n < min(len(p.drafts), max(half, smallGroup)); n++ {
 		d, within := p.drafts[n], true
 		if d.state != signed { // which has been charged
-			rate, within = rate.After(ks.node.Now(), uint32(len(d.Body)), ks.node.Network.Limits, limits.OwnBurst)
+			rate, within = rate.After(ks.node.Now(), uint32(len(d.Body)), ks.node.Network.Limits, log.OwnBurst)
 		}
 		// One with the same content may be a retry, which only the outcome of the earlier one can tell.
 		same := func(earlier *draft) bool { return earlier.hash == d.hash && earlier.Label == d.Label }
@@ -46,7 +45,7 @@ func (ks *Keys) group(p *publisher, held func(following window.Load) bool) []*dr
 }
 
 // signGroup signs the drafts that follow a key's first, which is signed, and returns all that are to be saved together.
-func (ks *Keys) signGroup(p *publisher, l *logs.Log) []*draft {
+func (ks *Keys) signGroup(p *publisher, l *log.Log) []*draft {
 	group := ks.group(p, ks.networkBusy)
 	for i, d := range group[1:] {
 		before := group[i].header
@@ -63,7 +62,7 @@ func (ks *Keys) signGroup(p *publisher, l *logs.Log) []*draft {
 
 // originate saves a key's first drafts, and only then lets them out. One that was signed before comes with its restored
 // body, and is left to be fetched: its first push may have spent the bound on upload.
-func (ks *Keys) originate(p *publisher, l *logs.Log, group []*draft, restored *shred.Body) {
+func (ks *Keys) originate(p *publisher, l *log.Log, group []*draft, restored *shred.Body) {
 	items := make([]store.Item, len(group))
 	for i, d := range group {
 		d.state, items[i] = writing, store.Item{Header: d.header, Body: d.Body, Named: true, Own: true, Follows: i > 0, Stage: d.stage.Ahead()}
@@ -89,7 +88,7 @@ func (ks *Keys) originate(p *publisher, l *logs.Log, group []*draft, restored *s
 }
 
 // letOut spreads and reports a key's first draft, which is on disk.
-func (ks *Keys) letOut(p *publisher, l *logs.Log, d *draft, body *shred.Body) {
+func (ks *Keys) letOut(p *publisher, l *log.Log, d *draft, body *shred.Body) {
 	h := d.header
 	if p.last == nil || h.Seq >= p.last.Seq {
 		p.last = h

@@ -3,11 +3,9 @@ package publish
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/intake"
-	"github.com/larkcast/larkcast/internal/core/chain/local"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/catchup"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
-	"github.com/larkcast/larkcast/internal/core/chain/readiness"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -31,7 +29,7 @@ const (
 type hole struct {
 	seq        uint64 // zero if there is none
 	state      holeState
-	watchdog   readiness.Watchdog
+	watchdog   catchup.Watchdog
 	holder     ident.Key // a peer that claims a stalled block, or zero
 	askedSince env.Time  // the time for which sentries have a question
 	// answersFrom is from when their answers count.
@@ -59,12 +57,12 @@ type Withheld struct {
 // askAbout has the peers asked about a hole at once.
 func (ks *Keys) askAbout(h *hole) {
 	h.state = unoffered
-	h.watchdog.Reset(ks.node.Now() - local.ServiceWindow)
+	h.watchdog.Reset(ks.node.Now() - log.ServiceWindow)
 	ks.node.ReviewWithin(0)
 }
 
 // watchHole notes which block a key lacks, and whether it is coming after all.
-func (ks *Keys) watchHole(p *publisher, l *logs.Log) {
+func (ks *Keys) watchHole(p *publisher, l *log.Log) {
 	h, next, now := &p.place.hole, l.Through+1, ks.node.Now()
 	before := h.state
 	switch {
@@ -96,7 +94,7 @@ func (ks *Keys) watchHole(p *publisher, l *logs.Log) {
 
 // reviewHole asks all contacts about a block that is not being served, and reports whether it has to go on asking.
 // Slow service and refusals for want of upload say nothing: only answers make a block lost.
-func (ks *Keys) reviewHole(p *publisher, l *logs.Log) (asking bool) {
+func (ks *Keys) reviewHole(p *publisher, l *log.Log) (asking bool) {
 	ks.watchHole(p, l)
 	h, now := &p.place.hole, ks.node.Now()
 	if !h.inQuestion() {
@@ -109,7 +107,7 @@ func (ks *Keys) reviewHole(p *publisher, l *logs.Log) (asking bool) {
 	allAsked, answered := ks.askForLost(p, max(since, h.answersFrom))
 	holder := ks.wants.HolderOfHole(l)
 	// A peer that the node did not choose cannot keep a block from being lost for long.
-	offered := ks.holeOffered(l) && now-since < local.AnswerWait
+	offered := ks.holeOffered(l) && now-since < log.AnswerWait
 	before := h.state
 	h.holder = ident.Key{}
 	switch {
@@ -119,11 +117,11 @@ func (ks *Keys) reviewHole(p *publisher, l *logs.Log) (asking bool) {
 		ks.node.Env.Log.Error("a block of this node is lost, so no later one can be confirmed", "producer", p.Key, "seq", h.seq)
 	case holder != nil:
 		h.state, h.holder = stalled, holder.Key
-	case now-since >= local.AnswerWait:
+	case now-since >= log.AnswerWait:
 		h.state = stalled
 	}
-	if h.state == stalled && allAsked && now-since >= 2*local.AnswerWait {
-		h.watchdog.Reset(now - local.ServiceWindow) // ask again
+	if h.state == stalled && allAsked && now-since >= 2*log.AnswerWait {
+		h.watchdog.Reset(now - log.ServiceWindow) // ask again
 	}
 	if before == unoffered && h.state != unoffered {
 		ks.resume.Within(0)
@@ -150,7 +148,7 @@ func (ks *Keys) askForLost(p *publisher, since env.Time) (allAsked, answered boo
 
 // reviewLostVersions ends the waits for pending blocks that the disk has lost and no peer has, where another version
 // fills their number. Such a block leaves no hole, and only its caller can bring it back. It reports whether it has to go on asking.
-func (ks *Keys) reviewLostVersions(p *publisher, l *logs.Log) (asking bool) {
+func (ks *Keys) reviewLostVersions(p *publisher, l *log.Log) (asking bool) {
 	missing := func(b *pending) bool {
 		h := b.header
 		return l.Base <= h.Seq && h.Seq <= l.Through && !ks.node.Store.Has(h) && !ks.wants.Owes(l, h.Seq, h.Seq)
@@ -178,16 +176,16 @@ func (ks *Keys) reviewLostVersions(p *publisher, l *logs.Log) (asking bool) {
 }
 
 // holeOffered reports whether any peer offers the next block of a history, or the start of the history is being moved past it.
-func (ks *Keys) holeOffered(l *logs.Log) bool {
+func (ks *Keys) holeOffered(l *log.Log) bool {
 	next := l.Through + 1
 	return ks.wants.Owes(l, next, next) || ks.holeWaitsHere(l) || ks.wants.HolderOfHole(l) != nil
 }
 
 // holeWaitsHere reports whether the next block of a history waits for this node itself: for its disk,
 // its limits, or its search for the base.
-func (ks *Keys) holeWaitsHere(l *logs.Log) bool {
+func (ks *Keys) holeWaitsHere(l *log.Log) bool {
 	wants, _ := ks.wants.Between(l, l.Through+1, l.Through+1)
-	return slices.ContainsFunc(wants, func(w *intake.Want) bool { return w.Whole() }) || ks.bases.MoveAgreed(l) ||
+	return slices.ContainsFunc(wants, func(w *catchup.Want) bool { return w.Whole() }) || ks.bases.MoveAgreed(l) ||
 		ks.limiter.LimitOf(l) != "" && slices.ContainsFunc(ks.heads.Claims(l), func(cl *peers.Claim) bool { return cl.Through > l.Through })
 }
 
@@ -218,7 +216,7 @@ func (ks *Keys) Lost(producer ident.Key) *LostError {
 }
 
 // lost returns the block that keeps a key's later ones from being confirmed, or nil.
-func (ks *Keys) lost(p *publisher, l *logs.Log) *LostError {
+func (ks *Keys) lost(p *publisher, l *log.Log) *LostError {
 	ks.watchHole(p, l)
 	if p.place.hole.state != lost {
 		return ks.lostPredecessor(p, l)
@@ -235,7 +233,7 @@ func (p *publisher) withheld() *Withheld {
 }
 
 // HoleWatchdogs returns those of the blocks that the keys lack.
-func (ks *Keys) HoleWatchdogs() (all []*readiness.Watchdog) {
+func (ks *Keys) HoleWatchdogs() (all []*catchup.Watchdog) {
 	for _, p := range ks.keys {
 		if p.place.hole.seq != 0 {
 			all = append(all, &p.place.hole.watchdog)

@@ -3,9 +3,7 @@ package publish
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
-	"github.com/larkcast/larkcast/internal/core/chain/replica"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
@@ -19,7 +17,7 @@ type unfound struct {
 }
 
 // lostPredecessor returns the error for a key's unfound block, or nil once that has come, been replaced or expired.
-func (ks *Keys) lostPredecessor(p *publisher, l *logs.Log) *LostError {
+func (ks *Keys) lostPredecessor(p *publisher, l *log.Log) *LostError {
 	u := p.unfound
 	if u.child != nil && ks.misses(p, l, u.child) || u.child == nil && ks.missesSkipped(p, u.seq) {
 		return &LostError{Producer: p.Key, Seq: u.seq, Skipped: u.child == nil}
@@ -28,7 +26,7 @@ func (ks *Keys) lostPredecessor(p *publisher, l *logs.Log) *LostError {
 }
 
 // misses reports whether the node lacks a block's predecessor, and no later block can be confirmed without that.
-func (ks *Keys) misses(p *publisher, l *logs.Log, h *block.Header) bool {
+func (ks *Keys) misses(p *publisher, l *log.Log, h *block.Header) bool {
 	return h.Seq > max(l.Base, ks.strandedBelow(p)) && ks.logs.NeedsPredecessor(h) && !ks.logs.HoldsDownTo(h, h.Seq-1)
 }
 
@@ -86,7 +84,7 @@ func (ks *Keys) awaitsMissing(p *publisher, b *pending) bool {
 		case h.Seq <= l.Base:
 		case ks.wants.SeekPredecessor(l, h):
 			b.seeking = true
-			ks.node.ReviewWithin(local.ReviewEvery)
+			ks.node.ReviewWithin(log.ReviewEvery)
 		case h.Seq <= b.receipts.base && ks.misses(p, l, h):
 			if missed = true; !ks.wants.PutsOff(l, h.Seq-1, h.Prev) {
 				p.unfound = unfound{h.Seq - 1, h}
@@ -118,7 +116,7 @@ func (ks *Keys) askAfresh(p *publisher, b *pending) {
 			return
 		}
 		b.confirm.Salt = ks.node.Env.Rand.Uint64()
-		b.sample, b.wait = replica.SampleOf(body, b.confirm.Salt), 0
+		b.sample, b.wait = SampleOf(body, b.confirm.Salt), 0
 		b.samples, b.round = append(b.samples, b.sample), nil
 		ks.requestReceipts(p, b)
 	})

@@ -4,9 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/intake"
-	"github.com/larkcast/larkcast/internal/core/chain/local"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/catchup"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
@@ -23,7 +22,7 @@ const (
 )
 
 // NoteKeyHead takes a peer's head for the sake of its producer, which may be that peer or this node.
-func (ks *Keys) NoteKeyHead(l *logs.Log, r *peers.Row, h wire.Head) {
+func (ks *Keys) NoteKeyHead(l *log.Log, r *peers.Row, h wire.Head) {
 	// A producer asks only a few for receipts, and may have had enough from nodes that judge nothing.
 	if h.Signs || ks.node.Table.BehindSentries() {
 		ks.receipts.Object(r.Peer, l)
@@ -40,7 +39,7 @@ func (ks *Keys) NoteKeyHead(l *logs.Log, r *peers.Row, h wire.Head) {
 func (ks *Keys) OnObjection(from *peer.Peer, m *wire.Objection) {
 	l := ks.logs.Named(m.Producer)
 	known := slices.Contains(ks.node.Contacts(), from) || ks.node.IsPrivate(from)
-	if l == nil || !known || max(len(m.Blocks), len(m.Siblings)) > intake.MaxObjected {
+	if l == nil || !known || max(len(m.Blocks), len(m.Siblings)) > catchup.MaxObjected {
 		ks.node.Env.Count("drop_objection_not_awaited")
 		return
 	}
@@ -71,12 +70,12 @@ type objection struct {
 
 func (all *objections) note(h *block.Header, now env.Time) {
 	others := slices.DeleteFunc(*all, func(o objection) bool { return o.header.SameBlock(h) })
-	*all = env.AppendLatest(others, intake.MaxRejected, objection{h, now})
+	*all = env.AppendLatest(others, catchup.MaxRejected, objection{h, now})
 }
 
 // objected returns the block that a key's status names, or nil. That is the lowest which an application does not
 // take and which has not been replaced. One that may hold up confirmations comes first.
-func (ks *Keys) objected(p *publisher, l *logs.Log) *block.Header {
+func (ks *Keys) objected(p *publisher, l *log.Log) *block.Header {
 	var named []*block.Header
 	if own := ks.wants.RefusedNext(l); own != nil {
 		named = append(named, own)
@@ -89,6 +88,6 @@ func (ks *Keys) objected(p *publisher, l *logs.Log) *block.Header {
 	if len(named) == 0 {
 		return nil
 	}
-	passed := func(h *block.Header) int { return local.One(h.Seq <= ks.confirmedThrough(p)) }
+	passed := func(h *block.Header) int { return log.One(h.Seq <= ks.confirmedThrough(p)) }
 	return slices.MinFunc(named, func(a, b *block.Header) int { return cmp.Or(passed(a)-passed(b), cmp.Compare(a.Seq, b.Seq)) })
 }

@@ -3,7 +3,7 @@ package publish
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -11,7 +11,7 @@ import (
 
 // linkAt returns the body and the lineage that a key's block after seq names: those of the last replacement, or else
 // of the first version saved. Any would do, since streams hand over them all.
-func (ks *Keys) linkAt(p *publisher, l *logs.Log, seq uint64) (ident.Hash, block.LongLineage) {
+func (ks *Keys) linkAt(p *publisher, l *log.Log, seq uint64) (ident.Hash, block.LongLineage) {
 	if h := ks.node.Store.Preferred(l.Key, seq); h != nil && seq >= l.Base {
 		return h.Hash, h.LongLineage()
 	}
@@ -31,7 +31,7 @@ func (ks *Keys) linkAt(p *publisher, l *logs.Log, seq uint64) (ident.Hash, block
 }
 
 // heldLink returns the block that linkAt names, or nil if it is not held.
-func (ks *Keys) heldLink(p *publisher, l *logs.Log, seq uint64) *block.Header {
+func (ks *Keys) heldLink(p *publisher, l *log.Log, seq uint64) *block.Header {
 	hash, lineage := ks.linkAt(p, l, seq)
 	for _, h := range slices.Insert(ks.node.Store.Versions(l.Key, seq), 0, ks.node.Store.Preferred(l.Key, seq)) {
 		if h != nil && h.Hash == hash && h.Lineage() == lineage.Short {
@@ -42,7 +42,7 @@ func (ks *Keys) heldLink(p *publisher, l *logs.Log, seq uint64) *block.Header {
 }
 
 // knownAt returns the headers that a key is known to have signed for a number, held or not. One may come twice.
-func (ks *Keys) knownAt(p *publisher, l *logs.Log, seq uint64) []*block.Header {
+func (ks *Keys) knownAt(p *publisher, l *log.Log, seq uint64) []*block.Header {
 	known := slices.Concat(ks.node.Store.Versions(l.Key, seq), []*block.Header{p.last, ks.logs.Latest(l)}, p.damaged, p.shown)
 	for _, b := range p.pending {
 		known = append(known, b.header)
@@ -55,8 +55,8 @@ func (ks *Keys) knownAt(p *publisher, l *logs.Log, seq uint64) []*block.Header {
 }
 
 // unheldLink returns the body to name for a number that the history lacks, by the best evidence that is left.
-func (ks *Keys) unheldLink(p *publisher, l *logs.Log, seq uint64) ident.Hash {
-	evidence := append([]store.Position{p.confirmed, ks.confirmedEarlier[p.Key], logs.PositionOf(p.last)}, ks.logs.KeptAt(l)...)
+func (ks *Keys) unheldLink(p *publisher, l *log.Log, seq uint64) ident.Hash {
+	evidence := append([]store.Position{p.confirmed, ks.confirmedEarlier[p.Key], log.PositionOf(p.last)}, ks.logs.KeptAt(l)...)
 	if ks.bases.ProposalOf(l) != nil {
 		evidence = append(evidence, ks.bases.ProposalOf(l).Position)
 	}

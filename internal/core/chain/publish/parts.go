@@ -3,7 +3,7 @@ package publish
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -17,23 +17,23 @@ type parts struct {
 
 // next returns what a request names of a branch, besides the block's own stretch. Both lists have the highest first.
 // If there are too many stretches, it begins above one that an earlier confirmation has covered.
-func (p *parts) next(branch logs.Branch, covered wire.Stretch) (earlier []wire.Stretch, replaced []wire.Version) {
+func (p *parts) next(branch log.Branch, covered wire.Stretch) (earlier []wire.Stretch, replaced []wire.Version) {
 	if earlier = branch.Stretches[1:]; len(earlier) > 0 {
 		p.highest = earlier[0]
 	}
 	if len(earlier) > wire.MaxStretches && slices.Contains(earlier, covered) && branch.Untraced == 0 && covered.Last > p.done.Seq {
-		p.done = logs.EndOf(covered)
+		p.done = log.EndOf(covered)
 	}
-	return lowestOf(p, earlier, wire.MaxStretches, logs.EndOf),
+	return lowestOf(p, earlier, wire.MaxStretches, log.EndOf),
 		lowestOf(p, branch.Replaced, wire.MaxReplaced, func(v wire.Version) wire.Version { return v })
 }
 
 // lowestOf returns as many of the items that are not done as fit, and ends the part with them if that is not all.
 func lowestOf[T any](p *parts, items []T, fit int, last func(T) wire.Version) []T {
-	items = slices.DeleteFunc(items, func(item T) bool { return logs.CompareVersions(last(item), p.done) <= 0 })
+	items = slices.DeleteFunc(items, func(item T) bool { return log.CompareVersions(last(item), p.done) <= 0 })
 	if over := len(items) - fit; over > 0 {
 		items = items[over:]
-		if end := last(items[0]); !p.more() || logs.CompareVersions(end, p.end) < 0 {
+		if end := last(items[0]); !p.more() || log.CompareVersions(end, p.end) < 0 {
 			p.end = end
 		}
 	}

@@ -3,10 +3,8 @@ package publish
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/intake"
-	"github.com/larkcast/larkcast/internal/core/chain/limits"
-	"github.com/larkcast/larkcast/internal/core/chain/local"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/catchup"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -117,7 +115,7 @@ func (ks *Keys) ReviewPlaces() (busy bool) {
 
 // reviewNumber ends the question about a key's next number once the peers have answered, and the node has what
 // they name. l is nil if the key is unlisted.
-func (ks *Keys) reviewNumber(p *publisher, l *logs.Log) {
+func (ks *Keys) reviewNumber(p *publisher, l *log.Log) {
 	at, now := &p.place, ks.node.Now()
 	if l == nil || l.Closed() {
 		*at = place{}
@@ -125,11 +123,11 @@ func (ks *Keys) reviewNumber(p *publisher, l *logs.Log) {
 		return
 	}
 	if at.deferred {
-		at.deferred = slices.ContainsFunc(ks.wants.Of(l), func(w *intake.Want) bool { return w.Owed() && w.Deferred })
+		at.deferred = slices.ContainsFunc(ks.wants.Of(l), func(w *catchup.Want) bool { return w.Owed() && w.Deferred })
 		at.askedAt = now // the peers are asked once that is over
 		return
 	}
-	answered, overdue := ks.records.AskAround(p.Key, at.askedAt) && !ks.heads.HasOpenClaim(l), now-at.askedAt >= local.AnswerWait
+	answered, overdue := ks.records.AskAround(p.Key, at.askedAt) && !ks.heads.HasOpenClaim(l), now-at.askedAt >= log.AnswerWait
 	enough := !at.unfollowed || ks.memory.Quorum(func(r *peers.Row) bool { return r.AsOf >= at.askedAt && !r.Blind })
 	switch {
 	case enough && ks.catchesUp(p, l):
@@ -146,18 +144,18 @@ func (ks *Keys) reviewNumber(p *publisher, l *logs.Log) {
 
 // catchesUp reports whether a key's own blocks are still being served, and have room. As at a start it does not sign
 // before it has those, since a request may be a retry of any.
-func (ks *Keys) catchesUp(p *publisher, l *logs.Log) bool {
+func (ks *Keys) catchesUp(p *publisher, l *log.Log) bool {
 	ks.watchHole(p, l)
 	if h := &p.place.hole; h.seq != 0 {
-		return h.state == coming && ks.limiter.LimitOf(l) != limits.OverShare
+		return h.state == coming && ks.limiter.LimitOf(l) != log.OverShare
 	}
 	wants, _ := ks.wants.Between(l, l.Base, l.Top)
-	return slices.ContainsFunc(wants, func(w *intake.Want) bool { return w.Owed() && !w.NotYet() })
+	return slices.ContainsFunc(wants, func(w *catchup.Want) bool { return w.Owed() && !w.NotYet() })
 }
 
 // signed returns a header that the key is known to have signed for a draft's number, body and label, or nil.
 // Of several it returns the one that has not been replaced.
-func (ks *Keys) signed(p *publisher, l *logs.Log, d *draft) *block.Header {
+func (ks *Keys) signed(p *publisher, l *log.Log, d *draft) *block.Header {
 	for _, h := range slices.Insert(ks.knownAt(p, l, d.Seq), 0, ks.node.Store.Replacement(l.Key, d.Seq)) {
 		if h != nil && h.Hash == d.hash && h.Label == d.Label {
 			return h

@@ -8,16 +8,9 @@
 package publish
 
 import (
-	"github.com/larkcast/larkcast/internal/core/chain/endings"
-	"github.com/larkcast/larkcast/internal/core/chain/history"
-	"github.com/larkcast/larkcast/internal/core/chain/intake"
-	"github.com/larkcast/larkcast/internal/core/chain/limits"
-	"github.com/larkcast/larkcast/internal/core/chain/local"
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/catchup"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
-	"github.com/larkcast/larkcast/internal/core/chain/readiness"
-	"github.com/larkcast/larkcast/internal/core/chain/replica"
-	"github.com/larkcast/larkcast/internal/core/chain/upkeep"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -29,19 +22,19 @@ import (
 
 // Keys is the keys that sign on this node, and what they share.
 type Keys struct {
-	node      *local.Node
-	logs      *logs.Set
-	limiter   *limits.Limiter
-	wants     *intake.Wants
-	saver     *intake.Saver
+	node      *log.Node
+	logs      *log.Set
+	limiter   *log.Limiter
+	wants     *catchup.Wants
+	saver     *catchup.Saver
 	heads     *peers.Table
 	memory    *peers.Memory
-	bases     *history.Bases
-	endings   *endings.Endings
-	receipts  *replica.Receipts
-	records   *replica.Records
-	readiness *readiness.Tracker
-	upkeep    *upkeep.Keeper
+	bases     *catchup.Bases
+	endings   *catchup.Endings
+	receipts  *Receipts
+	records   *catchup.Records
+	readiness *catchup.Tracker
+	upkeep    *catchup.Keeper
 
 	keys       []*publisher
 	waiting    []*publisher // those with drafts, by how long ago each last had a block saved
@@ -60,7 +53,7 @@ type Keys struct {
 }
 
 // New returns the Keys of some signers. Of two for one key the later counts.
-func New(node *local.Node, logs *logs.Set, limiter *limits.Limiter, heads *peers.Table, memory *peers.Memory, endings *endings.Endings, wants *intake.Wants, saver *intake.Saver, upkeep *upkeep.Keeper, bases *history.Bases, records *replica.Records, readiness *readiness.Tracker, receipts *replica.Receipts, signers []signer.Signer, confirmed map[ident.Key]store.Position) *Keys {
+func New(node *log.Node, logs *log.Set, limiter *log.Limiter, heads *peers.Table, memory *peers.Memory, endings *catchup.Endings, wants *catchup.Wants, saver *catchup.Saver, upkeep *catchup.Keeper, bases *catchup.Bases, records *catchup.Records, readiness *catchup.Tracker, receipts *Receipts, signers []signer.Signer, confirmed map[ident.Key]store.Position) *Keys {
 	ks := &Keys{node: node, logs: logs, limiter: limiter, heads: heads, memory: memory, endings: endings, wants: wants, saver: saver, upkeep: upkeep, bases: bases, records: records, readiness: readiness, receipts: receipts}
 	ks.confirmedEarlier = confirmed
 	node.Bulk.Window.Opened = ks.opened
@@ -83,16 +76,16 @@ func New(node *local.Node, logs *logs.Set, limiter *limits.Limiter, heads *peers
 // publisher is one signing key.
 type publisher struct {
 	signer.Signer
-	drafts      []*draft         // in order of their calls, which is the order of their numbers
-	building    []*Building      // in order of their calls
-	hinting     int              // hints that are being coded or signed
-	hinted      int              // bytes of all hints, less what blocks have made up for
-	sent        limits.Allowance // by all hints, and the rest of each block
-	abandoned   int              // calls of the signer that timed out and have not returned
-	outlining   bool             // a call of the signer for an outline has not returned
-	parityCalls []parityCall     // the first has been made
-	parityAgain env.Time         // when the signer may be asked for parity again
-	rate        limits.Allowance
+	drafts      []*draft      // in order of their calls, which is the order of their numbers
+	building    []*Building   // in order of their calls
+	hinting     int           // hints that are being coded or signed
+	hinted      int           // bytes of all hints, less what blocks have made up for
+	sent        log.Allowance // by all hints, and the rest of each block
+	abandoned   int           // calls of the signer that timed out and have not returned
+	outlining   bool          // a call of the signer for an outline has not returned
+	parityCalls []parityCall  // the first has been made
+	parityAgain env.Time      // when the signer may be asked for parity again
+	rate        log.Allowance
 	overRate    bool            // the last draft did not fit, so hints must leave the rate to its retry
 	last        *block.Header   // the last block that this run published
 	damaged     []*block.Header // its blocks that the disk has lately lost, which their bytes can restore

@@ -3,13 +3,13 @@ package publish
 import (
 	"fmt"
 
-	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
 // MaxSigned is how many versions of a number end its replacements. Nodes take more, since the key may be signing on other
 // nodes that this one is cut off from.
-const MaxSigned = logs.SpreadByAll / 3
+const MaxSigned = log.SpreadByAll / 3
 
 // errVersions refuses a replacement that could keep a confirmed version from some node.
 var errVersions = fmt.Errorf("%w, in as many versions as a node signs (%d)", ErrOtherBytes, MaxSigned)
@@ -19,9 +19,9 @@ var errFewPeers = fmt.Errorf("%w: too few of its peers answer for it to sign yet
 
 // mayAddVersion reports whether enough peers have been heard since a draft came. Each side of a partition has its share of the
 // further versions that every release takes, so all sides together stay within those. A first replacement needs nobody.
-func (ks *Keys) mayAddVersion(l *logs.Log, d *draft, seq uint64) bool {
+func (ks *Keys) mayAddVersion(l *log.Log, d *draft, seq uint64) bool {
 	held := len(ks.node.Store.Versions(l.Key, seq))
-	return held <= 1 || float64(held) <= (logs.SpreadByAll-1)*ks.shareHeard(d)
+	return held <= 1 || float64(held) <= (log.SpreadByAll-1)*ks.shareHeard(d)
 }
 
 // repeats reports whether a draft stands for a known header that has its number, bytes and label. If that block has been

@@ -3,7 +3,6 @@ package publish
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/replica"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -62,7 +61,7 @@ func (ks *Keys) beginRound(p *publisher, b *pending) {
 		}
 		for range saltTries {
 			salt := ks.node.Env.Rand.Uint64()
-			if sample := replica.SampleOf(body, salt); !slices.Contains(b.samples, sample) {
+			if sample := SampleOf(body, salt); !slices.Contains(b.samples, sample) {
 				b.round = &round{salt: salt, sample: sample, known: slices.Clone(p.heardOf)}
 				b.samples = append(b.samples, sample)
 				ks.requestReceipts(p, b)

@@ -1,7 +1,7 @@
 package publish
 
 import (
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
@@ -73,7 +73,7 @@ func (ks *Keys) countUnconfirmed(p *publisher) int {
 	}
 	earlier := min(p.topAtStart, p.pending[0].header.Seq-1)
 	settled := max(ks.confirmedThrough(p), ks.node.Store.Base(p.Key)-1)
-	return local.Count(p.pending, func(b *pending) bool { return !b.again && !ks.logs.Replaced(b.header) }) + int(earlier-min(earlier, settled))
+	return log.Count(p.pending, func(b *pending) bool { return !b.again && !ks.logs.Replaced(b.header) }) + int(earlier-min(earlier, settled))
 }
 
 // Status describes the keys now.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/trust"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -32,13 +32,13 @@ func (ks *Keys) trustedNeeded() int {
 	if !ks.node.Network.TrustedConfirmations {
 		return 0
 	}
-	others := len(ks.node.Trust.Listed()) - local.One(ks.node.Trust.SelfListed())
+	others := len(ks.node.Trust.Listed()) - log.One(ks.node.Trust.SelfListed())
 	return min(trustedReceipts, others, ks.node.Network.Confirmations)
 }
 
 // lacksTrusted reports whether too few of the nodes that are listed now have signed for a block.
 func (ks *Keys) lacksTrusted(b *pending) bool {
-	return local.Count(b.receipts.signed, ks.node.Trust.IsListed) < ks.trustedNeeded()
+	return log.Count(b.receipts.signed, ks.node.Trust.IsListed) < ks.trustedNeeded()
 }
 
 // hasReceipts reports whether a block has all the receipts that it needs.
@@ -85,7 +85,7 @@ func (ks *Keys) shareHeard(d *draft) float64 {
 		return share
 	}
 	if d.census == nil {
-		c := &census{heard: local.One(ks.node.Trust.SelfListed())}
+		c := &census{heard: log.One(ks.node.Trust.SelfListed())}
 		c.inquiry = ks.node.Trust.Ask(trust.Question{Kind: wire.WordPresent, For: inquiryFor, Answer: func(trust.Word) { c.heard++ }})
 		d.census = c
 	}

@@ -3,7 +3,6 @@ package publish
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/chain/replica"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -18,10 +17,10 @@ func (ks *Keys) OnVolunteer(from *peer.Peer, m *wire.Volunteer) {
 			}
 			enough := ks.node.Network.Confirmations - ks.replicas(b) - max(0, ks.trustedNeeded()-len(b.receipts.signed)) // trusted nodes fetch unasked
 			if enough > 0 {
-				enough += replica.SpareKeepers
+				enough += SpareKeepers
 			}
 			if ks.receipts.Pick(l, from, m, enough) { // its receipt must count, however many are asked meanwhile
-				b.asked = env.AppendLatest(slices.DeleteFunc(b.asked, func(p *peer.Peer) bool { return p == from }), replica.MaxRequests, from)
+				b.asked = env.AppendLatest(slices.DeleteFunc(b.asked, func(p *peer.Peer) bool { return p == from }), MaxRequests, from)
 			}
 			return
 		}

@@ -1,0 +1,188 @@
+package catchup
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/chain/log"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// Endings decides which blocks the node takes of a key that has left the producers.
+//
+// Nothing in a block proves when it was signed. So such a key is open for one retention, in which the node catches up on
+// it as on any other. Time in a start does not count. Then it is sealed, and the node takes only what a hash names: see
+// proof.go. The lists can seal a key at once, and open it again by making it a producer. No number of peers can do either,
+// but the trusted nodes can add to the lists: see Agreement.
+//
+// Invariant: of a sealed key the node takes only what a hash names. Peers' word can give a gap there, and never a block.
+type Endings struct {
+	node      *log.Node
+	logs      *log.Set
+	heads     *peers.Table
+	agreement *Agreement
+
+	closures  log.Slot[closure]
+	dropped   map[wire.Producer]ident.Key // producers of this run that are in no list any more
+	evictions map[ident.Key]eviction
+	excluding []*log.Log
+	proving   []*log.Log // those whose proofs have guides
+	// shown is the logs with a header that waits for the seals.
+	shown []*log.Log
+	// reviewed is the time by which keys are sealed. A sleep is known only at the next review, and must seal none.
+	reviewed env.Time
+}
+
+// closure is what is known of one such history.
+type closure struct {
+	// end is the highest number that a peer has offered while the key was open.
+	end   uint64
+	proof proof
+	// shown is the highest header that peers have shown while seals were awaited.
+	shown *block.Header
+	// beyond is a block above LastTaken, and unnamed a lower one. The log is in Endings.excluding while either is set.
+	beyond, unnamed *Exclusion
+}
+
+// NewEndings returns an Endings for a node that is starting.
+func NewEndings(node *log.Node, logs *log.Set, heads *peers.Table, agreement *Agreement) *Endings {
+	return &Endings{node: node, logs: logs, heads: heads, agreement: agreement, dropped: map[wire.Producer]ident.Key{}, evictions: map[ident.Key]eviction{}, reviewed: node.Started}
+}
+
+// NoteDepartures opens the keys that have left by the node's lists, which are new. It comes before the logs are classified.
+func (es *Endings) NoteDepartures(earlierProducers []ident.Key) {
+	n := es.node.Network
+	for _, key := range n.Unlisted(earlierProducers) {
+		if len(es.dropped) < log.MaxTracked {
+			es.dropped[wire.ProducerOf(key)] = key
+		}
+	}
+	es.node.Store.NoteDeparted(n.Departed(), n.IsProducer, es.node.Now())
+}
+
+// Review lets the open keys' time run, unless the node is in a start.
+func (es *Endings) Review() {
+	now := es.node.Now()
+	if es.node.Sync.Starting() {
+		es.node.Store.PutOffSeals(now-es.reviewed, now)
+	}
+	es.reviewed = now
+	es.reviewShown()
+	es.reviewProofs()
+	es.reviewEvictions()
+}
+
+// Sealed reports whether only the blocks are taken that a hash names. A node behind sentries goes by their time instead of
+// its own, since it gets only what they have taken.
+func (es *Endings) Sealed(l *log.Log) bool {
+	return l.Sealed || es.expired(l) && !es.node.Table.BehindSentries()
+}
+
+// expired reports whether a key has left, and has had its time.
+func (es *Endings) expired(l *log.Log) bool {
+	return l.Closed() && es.reviewed >= es.node.Store.SealTime(l.Key)
+}
+
+// NoteClosed follows a key's departure. end is the highest number that the node awaits of it, or zero.
+func (es *Endings) NoteClosed(l *log.Log, end uint64) { es.closures.Of(l).end = end }
+
+// heeds reports whether a peer's offer is enough for the blocks of an open key. That stops no thief, but a
+// producer that has not heard of its removal.
+func (es *Endings) heeds(l *log.Log, cl *peers.Claim) bool {
+	return cl.Backs(l) && (cl.Closed || !es.expired(l)) && !es.Undecided(l)
+}
+
+// Undecided reports whether the trusted nodes may be about to say that an open key is sealed. None of its blocks is taken until then.
+func (es *Endings) Undecided(l *log.Log) bool {
+	return es.agreement.Awaited() && l.Closed() && !es.Sealed(l)
+}
+
+// AwaitsSeals reports whether they may be about to seal a key that the node lists as a producer. Blocks are fetched meanwhile, but not saved.
+func (es *Endings) AwaitsSeals() bool { return es.agreement.holdsBlocks() }
+
+// KeepShown keeps a genuine header from a peer as its producer's latest. That one stands for the end of a seal which names none,
+// so it waits for the seals as blocks do. A header of the node's own key cannot wait, since it uses up a number.
+func (es *Endings) KeepShown(l *log.Log, h *block.Header) {
+	if l.Closed() || !es.AwaitsSeals() || es.node.Signs(l.Key) {
+		es.logs.KeepLatest(l, h)
+		return
+	}
+	closed := es.closures.Of(l)
+	if closed.shown == nil {
+		es.shown = append(es.shown, l)
+	}
+	if h.Outranks(closed.shown) {
+		closed.shown = new(*h)
+	}
+}
+
+func (es *Endings) reviewShown() {
+	if es.AwaitsSeals() {
+		return
+	}
+	for _, l := range es.shown {
+		closed := es.closures.Of(l)
+		if es.Permits(l, closed.shown) {
+			es.logs.KeepLatest(l, closed.shown)
+		}
+		closed.shown = nil
+	}
+	es.shown = nil
+}
+
+// SeekEnd follows what peers hold of an open key.
+func (es *Endings) SeekEnd(l *log.Log) {
+	if !l.Former || es.Sealed(l) {
+		return
+	}
+	closed := es.closures.Of(l)
+	for _, cl := range es.heads.Claims(l) {
+		if es.heeds(l, cl) {
+			closed.end = max(closed.end, cl.Last())
+		}
+	}
+}
+
+// Ignores reports whether a header that a peer has listed is of an undecided key, or is another version of an
+// open key's block and the peer is not heeded.
+func (es *Endings) Ignores(l *log.Log, from *peer.Peer, h *block.Header) bool {
+	if !l.Closed() || es.Sealed(l) {
+		return false
+	}
+	further := h.Seq < es.logs.LowestNeeded(l) || len(es.node.Store.Versions(l.Key, h.Seq)) > 0
+	heeded := func(cl *peers.Claim) bool { return cl.Row.Peer == from && es.heeds(l, cl) }
+	return es.Undecided(l) || further && !slices.ContainsFunc(es.heads.Claims(l), heeded) && !es.named(l, h)
+}
+
+// LastTaken returns the highest number that the node takes of a producer that may not publish any more.
+func (es *Endings) LastTaken(l *log.Log) uint64 {
+	switch {
+	case l.Unlisted:
+		return l.Through
+	case len(l.Retired) > 0:
+		return l.Retired[0].Seq
+	}
+	last := l.Top
+	if agreed := es.agreement.held[l.Key]; len(agreed) > 0 {
+		last = max(last, agreed[0].Seq)
+	}
+	if es.Sealed(l) {
+		return last
+	}
+	return max(last, es.closures.Of(l).end)
+}
+
+// Ends reports whether the lists name h as the end of a branch.
+func (es *Endings) Ends(l *log.Log, h *block.Header) bool {
+	return slices.ContainsFunc(l.Retired, func(r network.Retired) bool { return r.Names(h) })
+}
+
+// Permits reports whether a header stays within the history of a producer that may not publish any more.
+func (es *Endings) Permits(l *log.Log, h *block.Header) bool {
+	return !l.Closed() || h.Seq <= es.LastTaken(l) && (!es.Sealed(l) || es.proven(l, h))
+}

@@ -1,0 +1,59 @@
+package catchup
+
+import (
+	"github.com/larkcast/larkcast/internal/core/chain/log"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
+	"github.com/larkcast/larkcast/internal/env"
+)
+
+// Tracker says whether the node is ready, and if not, why. It alone advances the node's log.Phase.
+// A node that begins to run or wakes is not ready until its start has ended (tracker_start.go). From then on it
+// is running, and ready unless it has a lapse (tracker_behind.go).
+//
+// Invariants:
+//   - A start ends only with a quorum, or on the operator's word.
+//   - Only the start has a say in numbering: a key may sign after it, and a lapse does not undo that.
+//   - Silence never clears a suspicion of being behind.
+type Tracker struct {
+	node    *log.Node
+	sync    *log.Sync // the node's
+	limiter *log.Limiter
+	wants   *Wants
+	saver   *Saver
+	heads   *peers.Table
+	memory  *peers.Memory
+	bases   *Bases
+	endings *Endings
+	records *Records
+	upkeep  *Keeper
+	pursuer *Pursuer
+	keys    Places
+
+	start *start // nil while the node is running
+	// trails is what Trails reports, as of the last review.
+	trails bool
+	spared sparing // by the last start
+
+	inTouch   env.Time // when a peer was last heard, or Never if none has been since a start began or was forced
+	suspected env.Time // when a peer was found to hold an overdue block; Never once answers have cleared that
+	listed    env.Time // when the lists last changed, or zero
+	active    [2]activity
+	trailed   env.Time // when an unready node last found that it does not keep up with most peers, or zero
+	alarmed   env.Time // when a panel was last asked out of turn
+}
+
+// NewTracker returns a Tracker. Call BeginStart before any event.
+func NewTracker(node *log.Node, limiter *log.Limiter, heads *peers.Table, memory *peers.Memory, endings *Endings, wants *Wants, saver *Saver, upkeep *Keeper, bases *Bases, pursuer *Pursuer, records *Records, keys Places) *Tracker {
+	return &Tracker{node: node, limiter: limiter, heads: heads, memory: memory, endings: endings, wants: wants, saver: saver, upkeep: upkeep, bases: bases, pursuer: pursuer, records: records, keys: keys, sync: &node.Sync}
+}
+
+func (tr *Tracker) phase() log.Phase { return tr.sync.Phase() }
+
+// Places is where each key that signs here stands in its own history. Only a start can tell.
+type Places interface {
+	// ForgetPlaces is called when a start begins, and TakePlaces when it ends.
+	ForgetPlaces()
+	TakePlaces(forced bool)
+	// HoleWatchdogs returns those of the blocks that the keys lack.
+	HoleWatchdogs() []*Watchdog
+}

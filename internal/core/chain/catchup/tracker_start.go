@@ -1,0 +1,606 @@
+package catchup
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain/log"
+	"github.com/larkcast/larkcast/internal/core/chain/peers"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+const (
+	// A block whose header comes within lateHeaders after that wait is waited for, whatever age it is given.
+	// Longer makes each start take longer on a chain whose blocks overlap.
+	lateHeaders = 2 * time.Second
+	// Of one of several active producers, a backlog whose headers add up to more than spareBacklog bytes is not waited for,
+	// if it cannot have been confirmed.
+	spareBacklog = 256 << 20
+	// After a pause of under briefPause, a node may go on among outnumbered peers, as it would have without the pause.
+	briefPause = 15 * time.Second
+	// Nor is one that is still coming spareAfter after the quorum formed, if it cannot have been confirmed.
+	spareAfter = time.Minute
+	// A running node of a small network calls a silent bootstrap address within firstCall. Longer delays each start of a network of one.
+	firstCall = 3 * time.Second
+	// manyClaims is the number of open claims from which a start asks only a panel, until it has caught up with that.
+	manyClaims = 4096
+)
+
+// start is the time from a node's starting or waking until it may be ready. It asks every peer that it
+// knows or learns of, and ends when all of these hold:
+//
+//  1. The answers that count make a quorum. One counts once the node has saved all that it names.
+//  2. All the others have answered too, or AnswerWait has passed since then. See earlyWait for what counts towards that.
+//  3. Nothing that a peer has named is still being served.
+//
+// Invariant: every row of the table was made after since, and none leaves it but for a newer one of its peer.
+type start struct {
+	cause  Reason
+	since  env.Time
+	forced bool // the operator has said not to wait
+	// interrupted says that it follows one that had not ended, which may have known of more peers.
+	interrupted bool
+	// resumes says that the node was running until a moment before, so that outnumbered peers can tell it no less than it knew.
+	resumes bool
+	// doubts says that an earlier start has found its peers outnumbered, so that this one hears its jury first.
+	doubts bool
+	// keptStore says that the store is from an earlier start, so the disk was not lost.
+	keptStore bool
+
+	reviewed env.Time
+	early    earlyWait
+	watchdog Watchdog // of the blocks that first answers have named
+	// lateWatchdog is that of the blocks that latecomers have named. It runs from their answers, and counts once they are admitted.
+	lateWatchdog Watchdog
+	// named is the highest number of each producer that any answer has named before the wait was over.
+	named map[*log.Log]uint64
+	// proven is as much of that as a signed header or most peers bore out shortly after the wait. It is nil until then.
+	proven map[*log.Log]uint64
+	open   int // claims, at the last review
+	// fetched is the bytes of each producer's blocks from before the start that the node has saved in it.
+	fetched map[*log.Log]int64
+	// advanced is when the last of those was saved, or else since. An application that defers blocks is not stuck while that moves.
+	advanced env.Time
+	spared   sparing
+
+	unmet      map[*peers.Row]bool // the rows that have named something which the node has yet to save
+	recalled   map[*peers.Row]bool // those whose sessions have ended, and whose peers are being dialed again
+	latecomers map[*peers.Row]lateness
+	expected   map[ident.Key]bool // the trusted nodes whose relayed answers have had their wait for service
+	// settled is the rows that have counted since the wait for answers ended. What they name later holds the start only until
+	// its headers show its age, and in the phase Finishing not at all. Nodes that start together would else chase each other's heads for as long as blocks overlap.
+	settled map[*peers.Row]bool
+}
+
+// sparing is the one producer that a start does not wait for, if log is set.
+type sparing struct {
+	log *log.Log
+	// deferred says that the application keeps deferring its blocks. Otherwise its backlog is large.
+	deferred bool
+}
+
+// lateness marks a peer that a start met after its wait for answers. It waits for what the peer names only
+// once it has caught up with the others, or a stream of newcomers could keep it from ending.
+type lateness uint8
+
+const (
+	enrolled     lateness = iota + 1
+	namedAtFirst          // its first answer has named something
+)
+
+// forgetDropped forgets the rows that have left the table.
+func (s *start) forgetDropped() {
+	maps.DeleteFunc(s.recalled, func(r *peers.Row, _ bool) bool { return r.State == peers.Dropped })
+	maps.DeleteFunc(s.settled, func(r *peers.Row, _ bool) bool { return r.State == peers.Dropped })
+	maps.DeleteFunc(s.latecomers, func(r *peers.Row, _ lateness) bool { return r.State == peers.Dropped })
+}
+
+// BeginStart makes the node unready, forgets what peers have said, and has them all asked.
+func (tr *Tracker) BeginStart(cause Reason) {
+	now := tr.node.Now()
+	tr.noteUnready(cause)
+	tr.sync.Advance(log.Restarted)
+	tr.trails = false
+	tr.inTouch = env.Never
+	brief := cause == Paused && tr.node.Env.LastSuspend().Length < briefPause
+	tr.start = &start{
+		resumes: brief && (tr.start == nil || tr.start.resumes),
+		cause:   cause, since: now, advanced: now, interrupted: tr.start != nil, keptStore: tr.node.Store.Begun(),
+		named: map[*log.Log]uint64{}, fetched: map[*log.Log]int64{},
+		unmet: map[*peers.Row]bool{}, recalled: map[*peers.Row]bool{}, latecomers: map[*peers.Row]lateness{},
+		settled: map[*peers.Row]bool{}, expected: map[ident.Key]bool{},
+	}
+	tr.start.watchdog.Expect(now)
+	tr.heads.Drop(func(*peers.Row) bool { return true })
+	tr.pursuer.DropRelayed()
+	tr.keys.ForgetPlaces()
+	tr.memory.Recall()
+	tr.node.Table.ResetRollCall() // who was present before a sleep has to be found again
+	tr.node.Table.CallRoll(tr.memory.Addresses())
+	tr.node.Table.EachPeer(tr.NoteCaller) // before the overlay closes the sessions that a sleep has left idle
+	tr.node.ReviewWithin(0)
+}
+
+// givesUpOn reports whether a peer has been called in vain for ServiceWindow: since its session ended, or since the quorum
+// formed. What it has named cannot come from it, however long other blocks keep coming. It is waited for again if it returns.
+func (tr *Tracker) givesUpOn(r *peers.Row, now env.Time) bool {
+	recalledInVain := tr.start.recalled[r] && now-r.GaveUp >= log.ServiceWindow
+	unheardSince := max(r.Began, r.Peer.Heard, tr.sync.Reached(log.Waiting))
+	return recalledInVain || r.FoundSilent() && now-unheardSince >= log.ServiceWindow
+}
+
+// awaits reports whether a block may have been published before the start. Peers' ages can be too low, and a
+// producer that lost its disk may push an old block again. So that is any that was named until shortly after the wait,
+// or while the node caught up with those.
+func (tr *Tracker) awaits(w *Want) bool {
+	s := tr.start
+	heardEarly := !tr.sync.WaitOver(w.Noted-lateHeaders) || tr.cameWhileCatchingUp(w)
+	named := !w.Pushed && w.Header.Seq <= s.named[w.Log] && (s.proven == nil || w.Header.Seq <= s.proven[w.Log])
+	return w.Published() < s.since || heardEarly || named
+}
+
+// cameWhileCatchingUp reports whether any message had named a block when the node caught up. A ref does, though the header
+// may then wait behind the shreds of the blocks before it.
+func (tr *Tracker) cameWhileCatchingUp(w *Want) bool {
+	return tr.phase() == log.Finishing && w.Trace.Heard <= tr.sync.Reached(log.Finishing)
+}
+
+func (tr *Tracker) reviewStart() {
+	s, now := tr.start, tr.node.Now()
+	if s.forced {
+		if tr.storeAllowsEnd() {
+			tr.endStart()
+		}
+		return
+	}
+	allKnown := tr.enrol()
+	tr.noteTouch()
+	tr.askEnrolled()
+	if !s.resumes && !tr.heads.MostListed(complete) && (s.doubts || tr.sync.Reached(log.Sampling) <= now-log.TickEvery) { // most starts have a majority by then
+		tr.memory.SeatJury(complete)
+	}
+	tr.reviewInformed()
+	waitsForPeers, waitsForRoom := tr.reviewNamed()
+	if tr.phase() == log.Fetching && tr.quorum(tr.counts) {
+		tr.formQuorum()
+		return
+	}
+	tr.reviewEarlyWait()
+	if tr.phase() >= log.Waiting && !tr.sync.WaitOver(now) && tr.node.Table.RollHeldBack() {
+		tr.sync.WaitFrom(now) // the wait begins once all have been called
+	}
+	if waitsForRoom || !waitsForPeers {
+		s.watchdog.Reset(now)
+	}
+	if waitsForRoom {
+		s.lateWatchdog.Reset(now)
+	}
+	nobodyMissing := allKnown && !s.interrupted && !tr.awaitsCallers() && !tr.memory.AwaitsUnlocated() && tr.trustedHaveAnswered()
+	allAnswered := nobodyMissing && tr.heads.Count(func(r *peers.Row) bool { return !r.Complete }) == 0
+	// A node that is behind may be ready a moment later, so it goes on asking newcomers.
+	heardEnough := tr.phase() >= log.Waiting && allAnswered && tr.keepsUp() || tr.sync.WaitOver(now)
+	if !heardEnough || tr.wants.AwaitsHeaders() || tr.endings.AwaitsEnds() {
+		return
+	}
+	if waitsForPeers && (!s.watchdog.Stalled(now) || tr.awaitsLists()) {
+		return
+	}
+	// This comes before the node remembers its peers, or they would be most of those that its next start knows.
+	if tr.amongOutnumbered() {
+		tr.BeginStart(s.cause) // they have found that out since they made the quorum
+		tr.start.doubts = true
+		return
+	}
+	if tr.cutOff() || tr.deserted() && tr.memory.LastCallBefore(now-cutOffAfter) {
+		tr.BeginStart(CutOff) // the answers are too old to be ready on
+		return
+	}
+	if tr.restsOnOthers() && tr.memory.AwaitsLastCall() || tr.deserted() || !tr.storeAllowsEnd() {
+		return
+	}
+	if tr.phase() == log.Waiting && tr.sync.WaitOver(now) {
+		tr.sync.Advance(log.CaughtUp)
+		tr.admitLatecomers()
+		tr.reviewStart()
+		return
+	}
+	if tr.awaitsPushes() {
+		return
+	}
+	tr.endStart()
+}
+
+// restsOnOthers reports whether the start has no majority of its own, and so must hear that its ready peers are still in touch.
+func (tr *Tracker) restsOnOthers() bool {
+	return !tr.start.resumes && (tr.memory.AwaitsJury() || tr.node.Table.BehindSentries()) && !tr.heads.MostListed(complete)
+}
+
+// deserted reports whether such a start has no ready peer left to ask. It waits for one as long as a running node would.
+func (tr *Tracker) deserted() bool {
+	return tr.restsOnOthers() && tr.hasSeveralPeers() && tr.heads.Count((*peers.Row).Vouches) == 0
+}
+
+func complete(r *peers.Row) bool { return r.Complete }
+
+// quorum reports whether some rows are enough for the start. Most of the listed nodes are no minority, so they need no jury.
+func (tr *Tracker) quorum(has func(*peers.Row) bool) bool {
+	switch {
+	case tr.heads.MostListed(has):
+		return true
+	case tr.start.resumes:
+		return tr.memory.Quorum(has)
+	}
+	return tr.memory.SureQuorum(has, tr.start.doubts)
+}
+
+// amongOutnumbered reports whether the answers would be a quorum, if some of the peers were not outnumbered.
+func (tr *Tracker) amongOutnumbered() bool { return tr.memory.Quorum(complete) && !tr.quorum(complete) }
+
+// awaitsCallers reports whether holders may know this node's address, while nothing would tell it of theirs. It
+// remembers nobody, and cannot tell a new network from a lost disk. Ready peers name the rest of a running
+// network, but everybody calls a bootstrap node.
+func (tr *Tracker) awaitsCallers() bool {
+	switch {
+	case tr.memory.RemembersOthers() || tr.node.Table.BehindSentries():
+		return false
+	case len(tr.memory.Bootstrap()) == 0 || tr.start.keptStore && tr.memory.NoOtherBootstrap():
+		// With no caller at all it may be a network of one. But a store can be from before the first peer.
+		listens := tr.start.keptStore && tr.node.Now()-tr.start.since < firstCall
+		return listens || len(tr.heads.Rows()) > 0
+	}
+	return tr.memory.IsBootstrapNode() || tr.memory.ReadySubnets(tr.counts) < tr.memory.ReadyNeeded()
+}
+
+// expectNamed has a start wait for what a peer's first answer names. Those that come after the wait for answers share
+// one further wait, and after that only a chosen peer gets its own. Strangers could otherwise take turns without end.
+func (tr *Tracker) expectNamed(first *peers.Row, now env.Time) {
+	switch s := tr.start; {
+	case first.ClaimCount == 0:
+	case s.latecomers[first] == 0 && (!tr.sync.WaitOver(now) || first.Chosen):
+		s.watchdog.Expect(now)
+	case tr.phase() < log.Finishing:
+		s.latecomers[first] = namedAtFirst
+		s.lateWatchdog.Expect(now)
+	}
+}
+
+// formQuorum begins the wait for the other peers. What kept the quorum away may have kept them away too,
+// so they are all called afresh, and so are holders that had stopped serving.
+func (tr *Tracker) formQuorum() {
+	s, now := tr.start, tr.node.Now()
+	waited := tr.waitedEarly()
+	tr.sync.Advance(log.QuorumSaved)
+	tr.sync.WaitFrom(now - waited)
+	s.watchdog.Reset(now)
+	tr.callOthers(tr.counts)
+	tr.node.ReviewWithin(0)
+}
+
+// callOthers calls the peers that the node remembers, and those that some of a quorum miss.
+func (tr *Tracker) callOthers(inQuorum func(*peers.Row) bool) {
+	tr.node.Table.CallRoll(tr.memory.Addresses())
+	// A key's last blocks may be known only to nodes that these peers have lost touch with.
+	if len(tr.node.ListedKeys()) > 0 {
+		var counted []*peer.Peer
+		for _, r := range tr.heads.Rows() {
+			if inQuorum(r) {
+				counted = append(counted, r.Peer)
+			}
+		}
+		for _, p := range tr.node.Sample(counted, log.Several, nil) {
+			tr.node.Table.CallMissing(p)
+		}
+	}
+}
+
+// reviewInformed notes when the answers stand for the network. That comes before any of them counts,
+// since a new store must learn where the histories begin in order to save them.
+func (tr *Tracker) reviewInformed() {
+	if tr.phase() == log.Polling && tr.quorum(complete) {
+		tr.sync.Advance(log.QuorumAnswered)
+	}
+	if tr.phase() == log.Sampling {
+		allTried := tr.node.Table.Joined() && tr.heads.Count((*peers.Row).Untried) == 0
+		if allTried || tr.heads.Count((*peers.Row).Vouches) >= log.Panel || tr.sync.LongAnswered() {
+			tr.sync.Advance(log.EnoughHeard)
+			tr.pursuer.ReviewClaims() // some questions have waited for this
+		}
+	}
+	trustedHeard := tr.heads.AllAnswered(tr.node.DialedTrusted()) || tr.sync.LongAnswered()
+	if tr.sync.Informed() && trustedHeard && !tr.sync.Located() && !tr.bases.Locating() && !tr.endings.AwaitsEnds() {
+		tr.sync.NoteLocated()
+		tr.upkeep.Run()
+	}
+}
+
+// reviewNamed marks the rows that have named something which the node has yet to save. It reports whether
+// the node waits for any block that was published before the start, and whether the cause is its own disk, limits or judge.
+func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
+	s := tr.start
+	clear(s.unmet)
+	s.forgetDropped()
+	s.open = 0
+	s.spared = tr.toSpare()
+	tr.proveNamed()
+	waits = tr.reviewRelayed()
+	for _, l := range tr.heads.Claimed() {
+		own := tr.node.Signs(l.Key)
+		greedy := tr.limiter.Greedy(l)
+		for _, cl := range tr.heads.Claims(l) {
+			if !tr.sync.WaitOver(tr.node.Now()) {
+				s.named[l] = max(s.named[l], cl.Top)
+			}
+			switch {
+			case cl.Row.State == peers.Dropped || s.latecomers[cl.Row] != 0 || tr.overLimit(l, cl):
+			case s.settled[cl.Row] && tr.phase() == log.Finishing:
+			case l == s.spared.log && (!s.spared.deferred || tr.onlyDeferred(l, cl)):
+			case cl.Open && !s.settled[cl.Row]:
+				s.unmet[cl.Row] = true
+				s.open += log.One(!tr.givesUpOn(cl.Row, tr.node.Now()))
+				limited := tr.limiter.Refusing(l, log.OverShare) || own && tr.limiter.Refusing(l, log.OverRate)
+				waitsForRoom = waitsForRoom || limited || cl.Judging || tr.bases.Withholds(l, cl) || tr.bases.Vetoed(l)
+			default:
+				waits = waits || !greedy && !tr.givesUpOn(cl.Row, tr.node.Now()) && tr.pursuer.UnlistedNews(l, cl)
+			}
+		}
+	}
+	for _, r := range tr.heads.Rows() {
+		if tr.sync.WaitOver(tr.node.Now()) && tr.counts(r) && s.latecomers[r] == 0 {
+			s.settled[r] = true
+		}
+	}
+	// Later answers and announcements can name such blocks too.
+	for w := range tr.wants.All() {
+		if !tr.spares(w) {
+			if w.Awaited() && tr.awaits(w) {
+				waits = true
+				if tr.getsOwnTime(w) {
+					s.watchdog.allow(w.Ref, w.Noted)
+				}
+				unjudged := w.Pending && tr.wants.Lags(w) && tr.node.Now()-w.Noted > longArrival // so no holder has been asked
+				waitsForRoom = waitsForRoom || unjudged
+			}
+			waitsForRoom = waitsForRoom || w.Whole() && tr.covers(&s.watchdog, w)
+		}
+	}
+	return waits || s.open > 0 || tr.wants.AwaitsHeaders(), waitsForRoom
+}
+
+// proveNamed stops believing the numbers that only a few heads have named. New blocks would else pass for old ones
+// up to a false head, and the chain's own progress would serve that claim.
+func (tr *Tracker) proveNamed() {
+	s := tr.start
+	if s.proven != nil || !tr.sync.WaitOver(tr.node.Now()-lateHeaders) {
+		return
+	}
+	s.proven = map[*log.Log]uint64{}
+	for _, l := range tr.heads.Claimed() {
+		s.proven[l] = max(tr.wants.Known(l), tr.limiter.HighestRefused(l), tr.heads.HeldByMost(l))
+	}
+}
+
+// toSpare picks the producer to spare, among those beside which another is active: the first with a long backlog,
+// or else the one whose deferred blocks keep most claims open.
+func (tr *Tracker) toSpare() (spared sparing) {
+	most := 0
+	for _, l := range tr.heads.Claimed() {
+		if !tr.oneOfSeveral(l.Key) {
+			continue
+		}
+		if !tr.node.Signs(l.Key) && tr.longBacklog(l) && slices.ContainsFunc(tr.heads.Claims(l), func(cl *peers.Claim) bool { return !tr.overLimit(l, cl) }) {
+			return sparing{log: l}
+		}
+		if held := log.Count(tr.heads.Claims(l), func(cl *peers.Claim) bool { return tr.onlyDeferred(l, cl) }); held > most {
+			spared, most = sparing{log: l, deferred: true}, held
+		}
+	}
+	return spared
+}
+
+// longBacklog reports whether what the node has missed of a producer is too large to wait for, or comes too slowly. Nothing
+// tells a hostile key's backlog from an honest one's, so that counts only against blocks that nobody was promised.
+func (tr *Tracker) longBacklog(l *log.Log) bool {
+	s := tr.start
+	slow := tr.sync.Reached(log.Waiting) <= tr.node.Now()-spareAfter && tr.wants.Owes(l, 0, s.named[l])
+	return (slow || tr.missedBytes(l) > spareBacklog) && !tr.mayBeConfirmed(l)
+}
+
+// mayBeConfirmed reports whether enough nodes for a confirmation may have had the blocks of a producer that this one lacks.
+// Only a ready peer's answer shows that it has not: any other may have lost its disk.
+func (tr *Tracker) mayBeConfirmed(l *log.Log) bool {
+	// A single listed node that may have had them settles nothing: the other that confirmed them may deny it.
+	if claiming, possible, needed := tr.listedReplicas(l); needed && (possible == 0 || claiming >= log.Seconded) {
+		return possible > 0
+	}
+	replicas := map[ident.Key]bool{}
+	for _, known := range tr.memory.Others() {
+		replicas[known.Key] = true
+	}
+	if len(replicas) == 0 || replicas[ident.Key{}] {
+		return true // it cannot tell who is missing
+	}
+	for _, r := range tr.heads.Rows() {
+		replicas[r.Peer.Key] = !r.Ready
+	}
+	for _, cl := range tr.heads.Claims(l) {
+		replicas[cl.Row.Peer.Key] = replicas[cl.Row.Peer.Key] || cl.Open
+	}
+	maps.DeleteFunc(replicas, func(key ident.Key, may bool) bool { return !may || key == l.Key })
+	return len(replicas) >= tr.node.Network.Confirmations
+}
+
+// overLimit reports whether a producer's limits keep out what a claim names.
+func (tr *Tracker) overLimit(l *log.Log, cl *peers.Claim) bool {
+	return tr.limiter.Greedy(l) && (tr.limiter.LimitOf(l) == log.OverShare || cl.OverLimit)
+}
+
+// onlyDeferred reports whether a claim waits only for an application that has taken none of the missed blocks for ServiceWindow.
+func (tr *Tracker) onlyDeferred(l *log.Log, cl *peers.Claim) bool {
+	since := tr.node.Now() - log.ServiceWindow
+	return tr.start.advanced <= since && tr.pursuer.OnlyDeferred(l, cl, since)
+}
+
+// spares reports whether the start does without a block for its producer's sake.
+func (tr *Tracker) spares(w *Want) bool {
+	spared := tr.start.spared
+	return w.Log == spared.log && (!spared.deferred || w.Deferred || tr.wants.Yields(w)) || tr.limiter.Greedy(w.Log)
+}
+
+// getsOwnTime reports whether a block gets a wait for service from its header on. A stream of new headers
+// must not keep the start open, so that ends soon after the wait for answers, and for a holder that serves nothing.
+// A pushed block gets it only once it is overdue, or the chain's own progress would keep a false claim alive.
+func (tr *Tracker) getsOwnTime(w *Want) bool {
+	s, now := tr.start, tr.node.Now()
+	if w.Pushed && now-w.Noted <= longArrival || w.Noted <= s.watchdog.since || tr.sync.WaitOver(w.Noted-2*log.ServiceWindow) {
+		return false
+	}
+	return tr.mayBeServed(w, w.Noted)
+}
+
+// mayBeServed reports whether a block may have a holder that had not kept the node waiting for ServiceWindow at some time.
+func (tr *Tracker) mayBeServed(w *Want, at env.Time) bool {
+	return !w.Offered() || slices.ContainsFunc(w.Holders(), func(p *peer.Peer) bool { return !tr.wants.KeptWaiting(w.Log, p, at-log.ServiceWindow) })
+}
+
+// awaitsPushes reports whether a block that was being pushed when the node caught up has not had ServiceWindow to come.
+// A push that brings nothing in longArrival has failed, and its block can come only from a holder that serves.
+func (tr *Tracker) awaitsPushes() bool {
+	now := tr.node.Now()
+	for w := range tr.wants.All() {
+		if !w.Pushed || !w.Awaited() || tr.spares(w) || !tr.cameWhileCatchingUp(w) || now-w.Noted >= log.ServiceWindow {
+			continue
+		}
+		if now-w.Noted <= longArrival || w.Arrived() > 0 || tr.mayBeServed(w, now) {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitsLists reports whether an answer has named blocks whose headers have not had ServiceWindow to come.
+func (tr *Tracker) awaitsLists() bool {
+	return slices.ContainsFunc(tr.heads.Claimed(), func(l *log.Log) bool {
+		awaited := func(cl *peers.Claim) bool { return tr.node.Now() < cl.HeldUntil && tr.pursuer.UnlistedNews(l, cl) }
+		return !tr.limiter.Greedy(l) && slices.ContainsFunc(tr.heads.Claims(l), awaited)
+	})
+}
+
+// missedBytes returns the bytes that a producer's signed headers prove the node to have missed: those that it has
+// saved in this start, and those that it awaits. Of blocks that it has yet to list it knows no size.
+func (tr *Tracker) missedBytes(l *log.Log) int64 {
+	s := tr.start
+	bytes := s.fetched[l]
+	for _, w := range tr.wants.Of(l) {
+		if w.Owed() && w.Published() < s.since {
+			bytes += int64(w.Header.Size)
+		}
+	}
+	return bytes
+}
+
+// NoteSaved takes note of a block that has reached the disk.
+func (tr *Tracker) NoteSaved(l *log.Log, h *block.Header, published env.Time) {
+	tr.noteActive(l, published)
+	s := tr.start
+	if s == nil {
+		return
+	}
+	delete(s.watchdog.own, h.Ref())
+	if published < s.since {
+		s.fetched[l] += int64(h.Size)
+		if !tr.limiter.Greedy(l) {
+			s.advanced = tr.node.Now()
+		}
+	}
+}
+
+// storeAllowsEnd has the store write what a running node needs, and reports whether it has.
+func (tr *Tracker) storeAllowsEnd() bool {
+	// Streams wait for the bases to be on disk.
+	tr.sync.NoteLocated()
+	tr.upkeep.Run()
+	if !tr.node.Store.Begun() || tr.saver.Backlogged() || tr.unreadHoldsStart() {
+		return false
+	}
+	// A first memory must say whether the node counts itself, or its next start could need one answer too many.
+	// The check that tells is waited for like a peer's answer.
+	s := tr.start
+	firstMemory := len(tr.node.Store.Peers()) == 0 && len(tr.node.Contacts()) > 0
+	if firstMemory && tr.node.Table.Untested() && !s.forced && !tr.sync.WaitOver(tr.node.Now()) {
+		return false
+	}
+	tr.memory.Remember()
+	tr.upkeep.Run()
+	return s.forced || tr.memory.MemorySaved()
+}
+
+// endStart makes the node a running one.
+func (tr *Tracker) endStart() {
+	s := tr.start
+	tr.memory.CountSilent()
+	tr.start, tr.suspected = nil, env.Never
+	if s.forced {
+		tr.sync.Advance(log.Forced)
+		tr.inTouch = env.Never // the operator knows of the silence
+	} else {
+		tr.sync.Advance(log.Ended)
+	}
+	tr.node.Table.EndRollCall()
+	tr.pursuer.DropRelayed()
+	if tr.spared = s.spared; s.spared.deferred {
+		tr.node.Env.Log.Warn("the node does not wait for the deferred blocks of one producer", "producer", s.spared.log.Key)
+	} else if s.spared.log != nil {
+		tr.node.Env.Log.Warn("the node does not wait for the large backlog of one producer", "producer", s.spared.log.Key)
+	}
+	outdated := tr.listsUnanswered() && tr.heads.Count((*peers.Row).HasSay) > 0
+	if s.forced && tr.provenBehind() || !s.forced && (outdated || !tr.keepsUp()) {
+		tr.sync.Advance(log.FellBehind)
+	} else {
+		tr.node.Env.Log.Info("the node is ready", "after", (tr.node.Now() - s.since).Round(time.Millisecond), "forced", s.forced)
+	}
+	tr.keys.TakePlaces(s.forced)
+	tr.upkeep.Run()
+}
+
+func (tr *Tracker) logStart() {
+	s := tr.start
+	tr.node.Env.Log.Debug("the node is not ready yet", "why", string(tr.Why()), "peers", len(tr.heads.Rows()), "all_present", tr.node.Table.AllPresent(),
+		"answered", tr.heads.Count(func(r *peers.Row) bool { return r.Complete }), "counted", tr.heads.Count(tr.counts),
+		"phase", tr.phase().String(), "open_claims", s.open, "awaited", tr.wants.Len(), "stalled", s.watchdog.Stalled(tr.node.Now()))
+}
+
+// unreadHoldsStart reports whether the start has to wait for a part of the store that cannot be read. The node may
+// have signed blocks there that no peer has. With no confirmations it cannot count on its peers for any block.
+func (tr *Tracker) unreadHoldsStart() bool {
+	signs := len(tr.node.ListedKeys()) > 0
+	return tr.sync.Starting() && !tr.start.forced && (signs || tr.node.Network.Confirmations == 0) && tr.node.Store.Stats().Blind
+}
+
+// StartSuspectsOld reports whether a block may be from before this run, as far as the run's first start can tell.
+func (tr *Tracker) StartSuspectsOld(l *log.Log, seq uint64) bool {
+	s := tr.start
+	first := s != nil && (s.cause == Starting || s.interrupted)
+	return first && (tr.phase() == log.Polling || seq <= s.named[l])
+}
+
+// MayReview reports whether a review may begin now, and if not, asks for a later one. A start's table has
+// every peer in it, so a node that lags reviews it no more often than its turns come.
+func (tr *Tracker) MayReview() bool {
+	s, now := tr.start, tr.node.Now()
+	if s == nil {
+		return true
+	}
+	if rest := s.reviewed + tr.node.Env.Lag() - now; rest > 0 {
+		tr.node.ReviewWithin(rest)
+		return false
+	}
+	s.reviewed = now
+	return true
+}
+
+// Spared returns the producer that the last start did not wait for, or nil, and whether the cause was its deferred blocks or else its backlog.
+func (tr *Tracker) Spared() (l *log.Log, deferred bool) { return tr.spared.log, tr.spared.deferred }

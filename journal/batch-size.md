@@ -1,7 +1,7 @@
 # How many bytes share a sync
 
 Four constants bounded a write: 1 MiB of live blocks, half of the old ones up to 8 MiB, 8 MiB after a failure, and 1 MiB of a producer's drafts.
-So a disk that takes 0.4 s for a sync [saved 5 MB a second](bugs/slow-syncs-fall-behind.md). One measured size has replaced them: `intake/batch.go`. Models wrote and measured all of this.
+So a disk that takes 0.4 s for a sync [saved 5 MB a second](bugs/slow-syncs-fall-behind.md). One measured size has replaced them: `catchup/saver_batch.go`. Models wrote and measured all of this.
 
 ## The limit
 

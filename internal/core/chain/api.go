@@ -93,17 +93,17 @@ func (c *Chain) Limited() []Limited { return c.limiter.Limited() }
 func (c *Chain) Ready() bool { return c.node.Sync.Ready() }
 
 // Why returns why the node is not ready, or nothing.
-func (c *Chain) Why() Reason { return c.readiness.Why() }
+func (c *Chain) Why() Reason { return c.catchup.Tracker.Why() }
 
 // ForceReady is the operator's word that no further peer is to be waited for. A block that the node's keys lack and do not get is lost then.
 func (c *Chain) ForceReady() {
-	c.readiness.NoticeSleep()
+	c.catchup.Tracker.NoticeSleep()
 	c.keys.WaiveHoles()
-	c.readiness.ForceReady()
+	c.catchup.Tracker.ForceReady()
 }
 
 // WithdrawForce takes back a ForceReady that the store has kept from taking effect.
-func (c *Chain) WithdrawForce() { c.readiness.WithdrawForce() }
+func (c *Chain) WithdrawForce() { c.catchup.Tracker.WithdrawForce() }
 
 // SetBootstrap replaces the bootstrap list. Call it whenever the Table gets new addresses.
 func (c *Chain) SetBootstrap(names []BootstrapName) { c.memory.SetBootstrap(names) }

@@ -10,7 +10,7 @@ import (
 func (c *Chain) SetCrowded(claims int) { c.heads.SetCrowded(claims) }
 
 // RememberRejections sets how many rejections all producers share.
-func (c *Chain) RememberRejections(size int) { c.wants.RememberRejections(size) }
+func (c *Chain) RememberRejections(size int) { c.catchup.Wants.RememberRejections(size) }
 
 // Trust returns the node's view of the trusted nodes.
 func (c *Chain) Trust() *trust.Nodes { return c.node.Trust }

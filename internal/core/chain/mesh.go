@@ -20,28 +20,28 @@ func (c *Chain) Service() mesh.Service {
 	return mesh.Service{
 		Families:     []wire.Family{wire.FamilyChain, wire.FamilyTrust},
 		Handle:       c.handle,
-		Heard:        func(from *peer.Peer, _ time.Duration) { c.readiness.NoteCaller(from) },
+		Heard:        func(from *peer.Peer, _ time.Duration) { c.catchup.Tracker.NoteCaller(from) },
 		Renewed:      c.met,
-		Resumed:      c.readiness.NoticeSleep,
-		PeersChanged: c.upkeep.PeersChanged,
+		Resumed:      c.catchup.Tracker.NoticeSleep,
+		PeersChanged: c.catchup.Keeper.PeersChanged,
 		Closed:       c.closed,
 	}
 }
 
 func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
-	if !(owner{c.wants, c.keys}).Screen(from, m) {
+	if !(owner{c.catchup.Wants, c.keys}).Screen(from, m) {
 		return
 	}
 	switch m := m.(type) {
 	case *wire.Have:
-		c.wants.OnHave(from, m)
+		c.catchup.Wants.OnHave(from, m)
 		c.node.Bulk.Stamped(from, m.Block, m.Stamp, waited)
 	case *wire.AskWord, *wire.Word:
 		c.node.Trust.Handle(from, m)
 	case *wire.Describe:
-		c.server.OnDescribe(from, m)
+		c.catchup.Server.OnDescribe(from, m)
 	case *wire.Digest:
-		c.server.OnDigest(from, m)
+		c.catchup.Server.OnDigest(from, m)
 	case *wire.Heads:
 		c.onHeads(from, m)
 	case *wire.Hint:
@@ -59,13 +59,13 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 	case *wire.Objection:
 		c.keys.OnObjection(from, m)
 	case *wire.Record:
-		c.records.OnRecord(from, m)
+		c.catchup.Records.OnRecord(from, m)
 	case *wire.AskEnds:
-		c.forks.OnAsk(from, m)
+		c.catchup.Forks.OnAsk(from, m)
 	case *wire.End:
-		c.forks.OnEnd(from, m)
+		c.catchup.Forks.OnEnd(from, m)
 	case *wire.SavedEnds:
-		c.forks.OnSaved(from, m)
+		c.catchup.Forks.OnSaved(from, m)
 	}
 }
 
@@ -80,11 +80,11 @@ func (c *Chain) met(p *peer.Peer) {
 
 func (c *Chain) closed(p *peer.Peer) {
 	c.node.NoteClosed(p)
-	c.gaps.Forget(p)
+	c.catchup.Gaps.Forget(p)
 }
 
 // Owner returns the part for which Config.Bulk works.
-func (c *Chain) Owner() bulk.Owner { return owner{c.wants, c.keys} }
+func (c *Chain) Owner() bulk.Owner { return owner{c.catchup.Wants, c.keys} }
 
 // owner is the two parts that have bodies moved.
 type owner struct {

@@ -15,44 +15,44 @@ import (
 // gets those blocks or a gap.
 func (c *Chain) SetNetwork(n *network.Network) {
 	c.node.Trust.SetNetwork(n)
-	c.agreement.SetLists(n)
+	c.catchup.Agreement.SetLists(n)
 	c.relist()
 }
 
 // relist applies the node's lists, with what the trusted nodes have added.
 func (c *Chain) relist() {
-	n := c.agreement.Network()
+	n := c.catchup.Agreement.Network()
 	c.node.Store.SaltPositions(n.HeaderVersion == block.V3)
 	c.keys.Reprice(c.node.Network.Limits, n.Limits)
 	c.limiter.Reprice(c.node.Network.Limits, n.Limits)
 	changed := !c.node.Network.SameProducers(n)
 	if changed {
-		c.readiness.ListsChanged()
+		c.catchup.Tracker.ListsChanged()
 		keys := keysOf(n)
 		defer c.locate(sumOf(keys), c.node.Network.Unlisted(keys))
 	}
 	earlier := c.node.Network.Producers
 	if c.node.Network = n; changed {
-		c.endings.NoteDepartures(earlier)
+		c.catchup.Endings.NoteDepartures(earlier)
 	}
 	c.heads.CompareClosed()
 	for _, l := range c.logs.Relist() {
 		var end uint64
-		if wants := c.wants.Of(l); len(wants) > 0 {
+		if wants := c.catchup.Wants.Of(l); len(wants) > 0 {
 			end = wants[len(wants)-1].Header.Seq
 		}
-		c.endings.NoteClosed(l, end)
+		c.catchup.Endings.NoteClosed(l, end)
 	}
-	c.pursuer.ReportUnlisted()
-	c.wants.DropForbidden()
+	c.catchup.Pursuer.ReportUnlisted()
+	c.catchup.Wants.DropForbidden()
 	c.limiter.ShareDisk()
-	c.saver.DropForbidden()
+	c.catchup.Saver.DropForbidden()
 	c.logs.OpenStored()
 	c.logs.LoadForks()
 	c.logs.KeepTorn()
 	c.keys.ReviewListedKeys()
 	c.logs.RefreshChanged()
-	c.bases.AdoptProposals()
+	c.catchup.Bases.AdoptProposals()
 	for _, report := range c.heads.TakeListed() {
 		c.noteHead(report.Row, report.Head, true)
 	}
@@ -68,10 +68,10 @@ func (c *Chain) locateAtOpen() {
 
 // locate follows a change to lists with a sum. If the node had settled where histories begin, and has no header of an added key, it asks again.
 func (c *Chain) locate(sum uint64, added []ident.Key) {
-	c.bases.NoteLists(sum)
+	c.catchup.Bases.NoteLists(sum)
 	unknown := func(key ident.Key) bool { return c.node.Store.Latest(key) == nil }
 	if (c.node.Store.Begun() || c.node.Sync.Located()) && slices.ContainsFunc(added, unknown) {
-		c.bases.LocateListed()
+		c.catchup.Bases.LocateListed()
 	}
 }
 

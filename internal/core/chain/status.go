@@ -63,20 +63,20 @@ type Head struct {
 // Status describes the chain now. Its cost follows the backlog, not the number of producers.
 func (c *Chain) Status() Status {
 	s := Status{
-		Why: c.readiness.Why(), Rate: c.node.Bulk.PullRate(), Fetched: c.saver.Fetched(), Unlisted: c.heads.UnlistedKeys(), Declined: c.wants.Declined(),
+		Why: c.catchup.Tracker.Why(), Rate: c.node.Bulk.PullRate(), Fetched: c.catchup.Saver.Fetched(), Unlisted: c.heads.UnlistedKeys(), Declined: c.catchup.Wants.Declined(),
 	}
 	s.Ready = s.Why == ""
-	s.Excluded, s.Departed, s.Capped = c.endings.Exclusions(), c.heads.DepartedKeys(), c.logs.Capped()
-	s.Overruled, s.Evicted, s.Unsupplied = c.agreement.Overruled(), c.endings.Evictions(), c.wants.Unsupplied()
-	s.Proposals, s.Proposed = c.bases.Proposals()
+	s.Excluded, s.Departed, s.Capped = c.catchup.Endings.Exclusions(), c.heads.DepartedKeys(), c.logs.Capped()
+	s.Overruled, s.Evicted, s.Unsupplied = c.catchup.Agreement.Overruled(), c.catchup.Endings.Evictions(), c.catchup.Wants.Unsupplied()
+	s.Proposals, s.Proposed = c.catchup.Bases.Proposals()
 	for _, l := range c.heads.Claimed() {
 		blocks, bytes := c.backlog(l)
 		s.BacklogBlocks, s.BacklogBytes = s.BacklogBlocks+blocks, s.BacklogBytes+bytes
 	}
-	if l, deferred := c.readiness.Spared(); l != nil && !deferred && slices.ContainsFunc(c.wants.Of(l), func(w *catchup.Want) bool { return w.Missed && w.Owed() }) {
+	if l, deferred := c.catchup.Tracker.Spared(); l != nil && !deferred && slices.ContainsFunc(c.catchup.Wants.Of(l), func(w *catchup.Want) bool { return w.Missed && w.Owed() }) {
 		s.Spared = []ident.Key{l.Key}
 	}
-	for _, found := range c.pursuer.CurrentLags() {
+	for _, found := range c.catchup.Pursuer.CurrentLags() {
 		if found.Producer != (ident.Key{}) && len(s.Lagging) < log.MaxNamed {
 			s.Lagging = append(s.Lagging, found.Producer)
 		}
@@ -100,7 +100,7 @@ func (c *Chain) Heads() (all []Head) {
 	for _, key := range slices.Compact(keys) {
 		head := Head{Producer: key}
 		if l := c.logs.Find(wire.ProducerOf(key)); l != nil {
-			head.Known = c.wants.Known(l)
+			head.Known = c.catchup.Wants.Known(l)
 		}
 		all = append(all, head)
 	}
@@ -119,7 +119,7 @@ func (s Status) TimeLeft() time.Duration {
 // have not been listed yet are taken to be like those that have.
 func (c *Chain) backlog(l *log.Log) (blocks, bytes uint64) {
 	var owed uint64
-	for _, w := range c.wants.Of(l) {
+	for _, w := range c.catchup.Wants.Of(l) {
 		if w.Owed() {
 			owed, bytes = owed+1, bytes+uint64(w.Header.Size)
 		}
@@ -127,10 +127,10 @@ func (c *Chain) backlog(l *log.Log) (blocks, bytes uint64) {
 	if owed == 0 && c.limiter.LimitOf(l) == "" {
 		return 0, 0
 	}
-	last := c.wants.Known(l)
+	last := c.catchup.Wants.Known(l)
 	for _, cl := range c.heads.Claims(l) {
 		if cl.Row.HasSay() && !cl.Expired() {
-			last = max(last, min(cl.Through, c.wants.Horizon(l)))
+			last = max(last, min(cl.Through, c.catchup.Wants.Horizon(l)))
 		}
 	}
 	blocks = max(owed, last-l.Held())

@@ -18,11 +18,11 @@ type upcalls struct{ c *Chain }
 // log.Observer
 
 func (u upcalls) Opened(l *log.Log) {
-	u.c.wants.RecallPushes(l)
-	u.c.readiness.RecallActivity(l)
+	u.c.catchup.Wants.RecallPushes(l)
+	u.c.catchup.Tracker.RecallActivity(l)
 }
 
-func (u upcalls) Refreshing(l *log.Log) { u.c.bases.WeighHeld(l) }
+func (u upcalls) Refreshing(l *log.Log) { u.c.catchup.Bases.WeighHeld(l) }
 
 // peers.Keys
 
@@ -31,19 +31,19 @@ func (u upcalls) OverdueKeys() []wire.Producer { return u.c.keys.OverdueKeys() }
 
 // catchup.Progress
 
-func (u upcalls) Alarm()                               { u.c.readiness.Alarm() }
-func (u upcalls) CreditBody(w *catchup.Want, size int) { u.c.readiness.CreditBody(w, size) }
+func (u upcalls) Alarm()                               { u.c.catchup.Tracker.Alarm() }
+func (u upcalls) CreditBody(w *catchup.Want, size int) { u.c.catchup.Tracker.CreditBody(w, size) }
 
 func (u upcalls) OnJudged(l *log.Log, lister *peer.Peer, got catchup.Listing) {
-	u.c.pursuer.OnJudged(l, lister, got)
+	u.c.catchup.Pursuer.OnJudged(l, lister, got)
 }
 
 func (u upcalls) NoteSaved(l *log.Log, h *block.Header, published env.Time) {
-	u.c.readiness.NoteSaved(l, h, published)
+	u.c.catchup.Tracker.NoteSaved(l, h, published)
 }
 
 func (u upcalls) StartSuspectsOld(l *log.Log, seq uint64) bool {
-	return u.c.readiness.StartSuspectsOld(l, seq)
+	return u.c.catchup.Tracker.StartSuspectsOld(l, seq)
 }
 
 // catchup.Receipts

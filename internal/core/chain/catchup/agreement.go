@@ -33,8 +33,7 @@ var askAllPause = env.Backoff{First: log.TickEvery, Last: 5 * time.Minute}
 //   - A fact is adopted once most of the listed nodes say it, and dropped once so many deny it that most cannot say it.
 //   - Silence changes nothing, and what was adopted outlives a restart.
 type Agreement struct {
-	node  *log.Node
-	heads *peers.Table
+	ground
 	// changed is called after a change of Network.
 	changed func()
 
@@ -89,16 +88,16 @@ type said struct {
 	sealAt env.Time
 }
 
-// NewAgreement returns what an earlier run has adopted.
-func NewAgreement(node *log.Node, heads *peers.Table, changed func()) *Agreement {
-	ag := &Agreement{node: node, heads: heads, changed: changed, facts: map[fact]bool{}, waitingSince: env.Never}
-	if len(node.Trust.Listed()) > 0 {
-		for _, r := range node.Store.Agreed() {
+// newAgreement returns what an earlier run has adopted.
+func newAgreement(g ground, changed func()) *Agreement {
+	ag := &Agreement{ground: g, changed: changed, facts: map[fact]bool{}, waitingSince: env.Never}
+	if len(g.node.Trust.Listed()) > 0 {
+		for _, r := range g.node.Store.Agreed() {
 			ag.facts[fact{Retired: r}] = true
 		}
 	}
-	node.Trust.Serve(wire.WordKeys, ag.serve)
-	ag.SetLists(node.Network)
+	g.node.Trust.Serve(wire.WordKeys, ag.serve)
+	ag.SetLists(g.node.Network)
 	ag.index()
 	return ag
 }

@@ -12,22 +12,19 @@ import (
 //   - A checkpoint moves no base until a header bears it out.
 //   - A key's node and its sentries do not stay above a skipped block for which most peers wait.
 type Bases struct {
-	node     *log.Node
-	logs     *log.Set
-	limiter  *log.Limiter
+	ground
 	wants    *Wants
-	heads    *peers.Table
 	endings  *Endings
-	upkeep   *Keeper
+	keeper   *Keeper
 	progress Progress
 
 	origins    log.Slot[origin]
 	checkpoint checkpoint
 }
 
-// NewBases returns a Bases that has decided nothing.
-func NewBases(node *log.Node, logs *log.Set, limiter *log.Limiter, heads *peers.Table, endings *Endings, wants *Wants, upkeep *Keeper, progress Progress) *Bases {
-	bs := &Bases{node: node, logs: logs, limiter: limiter, heads: heads, endings: endings, wants: wants, upkeep: upkeep, progress: progress}
+// newBases returns a Bases that has decided nothing.
+func newBases(g ground, endings *Endings, wants *Wants, keeper *Keeper, progress Progress) *Bases {
+	bs := &Bases{ground: g, endings: endings, wants: wants, keeper: keeper, progress: progress}
 	return bs
 }
 

@@ -300,7 +300,7 @@ func (bs *Bases) ReviewCheckpoint() {
 		return
 	}
 	if bs.logs.BaseUnsaved() {
-		bs.upkeep.Run()
+		bs.keeper.Run()
 		return
 	}
 	bs.node.Store.Propose(nil)

@@ -17,14 +17,12 @@ import (
 //
 // Nothing in a block proves when it was signed. So such a key is open for one retention, in which the node catches up on
 // it as on any other. Time in a start does not count. Then it is sealed, and the node takes only what a hash names: see
-// proof.go. The lists can seal a key at once, and open it again by making it a producer. No number of peers can do either,
+// endings_proof.go. The lists can seal a key at once, and open it again by making it a producer. No number of peers can do either,
 // but the trusted nodes can add to the lists: see Agreement.
 //
 // Invariant: of a sealed key the node takes only what a hash names. Peers' word can give a gap there, and never a block.
 type Endings struct {
-	node      *log.Node
-	logs      *log.Set
-	heads     *peers.Table
+	ground
 	agreement *Agreement
 
 	closures  log.Slot[closure]
@@ -49,9 +47,12 @@ type closure struct {
 	beyond, unnamed *Exclusion
 }
 
-// NewEndings returns an Endings for a node that is starting.
-func NewEndings(node *log.Node, logs *log.Set, heads *peers.Table, agreement *Agreement) *Endings {
-	return &Endings{node: node, logs: logs, heads: heads, agreement: agreement, dropped: map[wire.Producer]ident.Key{}, evictions: map[ident.Key]eviction{}, reviewed: node.Started}
+// newEndings returns an Endings for a node that is starting.
+func newEndings(g ground, agreement *Agreement) *Endings {
+	return &Endings{
+		ground: g, agreement: agreement, reviewed: g.node.Started,
+		dropped: map[wire.Producer]ident.Key{}, evictions: map[ident.Key]eviction{},
+	}
 }
 
 // NoteDepartures opens the keys that have left by the node's lists, which are new. It comes before the logs are classified.

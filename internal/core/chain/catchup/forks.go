@@ -22,17 +22,16 @@ const endAsks = 3
 //
 // Invariant: a record is taken only with signed proof of the fork, and of every number that it names.
 type ExpiredForks struct {
-	node  *log.Node
-	logs  *log.Set
+	ground
 	wants *Wants
 
 	asks  log.Slot[env.Bucket]
 	polls []*endPoll // the last one asked is last
 }
 
-// NewExpiredForks returns one that has asked nobody.
-func NewExpiredForks(node *log.Node, logs *log.Set, wants *Wants) *ExpiredForks {
-	return &ExpiredForks{node: node, logs: logs, wants: wants}
+// newExpiredForks returns one that has asked nobody.
+func newExpiredForks(g ground, wants *Wants) *ExpiredForks {
+	return &ExpiredForks{ground: g, wants: wants}
 }
 
 // NoteHead compares records with a chosen peer, if either has any.

@@ -20,17 +20,13 @@ import (
 //
 // Invariant: a gap needs every chosen peer to have said no or to be gone, but for a minority that has had its time.
 type Gaps struct {
-	node     *log.Node
-	logs     *log.Set
-	limiter  *log.Limiter
+	ground
 	wants    *Wants
 	saver    *Saver
-	heads    *peers.Table
-	memory   *peers.Memory
 	bases    *Bases
 	endings  *Endings
 	archives Archives
-	upkeep   *Keeper
+	keeper   *Keeper
 	progress Progress
 
 	sought   []*log.Log              // those with such blocks
@@ -50,12 +46,9 @@ type Archives interface {
 	KnownArchives() []ident.Key
 }
 
-// NewGaps returns a Gaps with no search.
-func NewGaps(bs *Bases, memory *peers.Memory, saver *Saver, archives Archives) *Gaps {
-	gs := &Gaps{
-		node: bs.node, logs: bs.logs, limiter: bs.limiter, heads: bs.heads, memory: memory, endings: bs.endings,
-		wants: bs.wants, saver: saver, upkeep: bs.upkeep, bases: bs, progress: bs.progress, archives: archives,
-	}
+// newGaps returns a Gaps with no search.
+func newGaps(g ground, endings *Endings, wants *Wants, keeper *Keeper, bases *Bases, progress Progress, archives Archives) *Gaps {
+	gs := &Gaps{ground: g, endings: endings, wants: wants, saver: wants.saver, keeper: keeper, bases: bases, progress: progress, archives: archives}
 	gs.searches, gs.passed.byNonce = map[*log.Log]*gapSearch{}, map[passedName]*passedSearch{}
 	return gs
 }
@@ -290,8 +283,8 @@ func (gs *Gaps) awaitsDisk(l *log.Log, first, last uint64) bool {
 	if !gs.node.Store.MayReturn(l.Key, first, last) {
 		return false
 	}
-	gs.upkeep.NoteDamage() // the fault may be newer than the last review
-	return gs.upkeep.FaultWithin(diskPatience)
+	gs.keeper.NoteDamage() // the fault may be newer than the last review
+	return gs.keeper.FaultWithin(diskPatience)
 }
 
 // CanAnswerSearch reports whether the node knows enough to answer a peer's search, in which an empty list means no.

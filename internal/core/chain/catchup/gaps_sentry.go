@@ -13,7 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// A search for blocks (gap.go) asks contacts, and a private peer is nobody's contact. So a sentry carries searches both ways.
+// A search for blocks (gaps.go) asks contacts, and a private peer is nobody's contact. So a sentry carries searches both ways.
 // Any node carries a wide search to its contacts, and those carry it to the archives that they know.
 
 // maxPassedSearches bounds the searches that a sentry has passed on for one peer. Further ones wait for those to end.

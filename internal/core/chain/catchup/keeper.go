@@ -16,14 +16,10 @@ import (
 //   - One job runs at a time, and whatever fails is still to be done at the next tick.
 //   - A pruning that is due goes first, so a full disk cannot keep the node from curing it.
 type Keeper struct {
-	node    *log.Node
-	logs    *log.Set
-	limiter *log.Limiter
-	wants   *Wants
-	saver   *Saver
-	heads   *peers.Table
-	memory  *peers.Memory
-	keys    Holds
+	ground
+	wants *Wants
+	saver *Saver
+	keys  Holds
 
 	running bool
 	failed  bool      // the last change did
@@ -40,10 +36,10 @@ type Holds interface {
 	NoteDamaged(*block.Header)
 }
 
-// NewKeeper returns an idle Keeper.
-func NewKeeper(node *log.Node, logs *log.Set, limiter *log.Limiter, heads *peers.Table, memory *peers.Memory, wants *Wants, saver *Saver, keys Holds) *Keeper {
-	kp := &Keeper{node: node, logs: logs, limiter: limiter, heads: heads, memory: memory, wants: wants, saver: saver, keys: keys}
-	kp.reviser = node.Env.NewTimer(kp.followPeers)
+// newKeeper returns an idle Keeper.
+func newKeeper(g ground, wants *Wants, keys Holds) *Keeper {
+	kp := &Keeper{ground: g, wants: wants, saver: wants.saver, keys: keys}
+	kp.reviser = g.node.Env.NewTimer(kp.followPeers)
 	return kp
 }
 

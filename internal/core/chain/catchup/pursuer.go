@@ -8,11 +8,7 @@ import (
 
 // Pursuer turns peers' heads into claims, and sends the Lists that turn claims into wants. It also says which claims are overdue.
 type Pursuer struct {
-	node    *log.Node
-	logs    *log.Set
-	limiter *log.Limiter
-	heads   *peers.Table
-	memory  *peers.Memory
+	ground
 	endings *Endings
 	wants   *Wants
 	bases   *Bases
@@ -22,9 +18,9 @@ type Pursuer struct {
 	turn     int // where among the claimed producers the next review begins
 }
 
-// NewPursuer returns an idle Pursuer.
-func NewPursuer(node *log.Node, logs *log.Set, limiter *log.Limiter, heads *peers.Table, memory *peers.Memory, endings *Endings, wants *Wants, bases *Bases) *Pursuer {
-	return &Pursuer{node: node, logs: logs, limiter: limiter, heads: heads, memory: memory, endings: endings, wants: wants, bases: bases}
+// newPursuer returns an idle Pursuer.
+func newPursuer(g ground, endings *Endings, wants *Wants, bases *Bases) *Pursuer {
+	return &Pursuer{ground: g, endings: endings, wants: wants, bases: bases}
 }
 
 // NoteUnlisted takes a peer's head of a producer that is not listed here.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
-	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -17,12 +16,9 @@ import (
 
 // Records has the highest headers of some keys kept by other nodes, and finds them again.
 type Records struct {
-	node    *log.Node
-	logs    *log.Set
+	ground
 	wants   *Wants
 	saver   *Saver
-	heads   *peers.Table
-	memory  *peers.Memory
 	bases   *Bases
 	endings *Endings
 
@@ -30,9 +26,9 @@ type Records struct {
 	errands   peer.Slot[errand]
 }
 
-// NewRecords returns a Records that tracks the keys which sign here.
-func NewRecords(node *log.Node, logs *log.Set, heads *peers.Table, memory *peers.Memory, endings *Endings, wants *Wants, saver *Saver, bases *Bases) *Records {
-	rec := &Records{node: node, logs: logs, heads: heads, memory: memory, endings: endings, wants: wants, saver: saver, bases: bases}
+// newRecords returns a Records that tracks the keys which sign here.
+func newRecords(g ground, endings *Endings, wants *Wants, bases *Bases) *Records {
+	rec := &Records{ground: g, endings: endings, wants: wants, saver: wants.saver, bases: bases}
 	rec.recorders = map[ident.Key]*recorders{}
 	for _, key := range rec.node.Signing {
 		rec.track(key)

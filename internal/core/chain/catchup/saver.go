@@ -15,9 +15,7 @@ import (
 
 // Saver is the queue for the disk. One job runs at a time, so the order is decided here.
 type Saver struct {
-	node     *log.Node
-	logs     *log.Set
-	limiter  *log.Limiter
+	ground
 	wants    *Wants
 	receipts Receipts
 	endings  *Endings
@@ -48,7 +46,7 @@ type Saver struct {
 
 // newSaver returns an idle Saver. onSaved, if set, is called for each block once it is on disk.
 func newSaver(ws *Wants, onSaved func(*block.Header)) *Saver {
-	sv := &Saver{node: ws.node, logs: ws.logs, limiter: ws.limiter, wants: ws, endings: ws.endings, progress: ws.progress, receipts: ws.receipts}
+	sv := &Saver{ground: ws.ground, wants: ws, endings: ws.endings, progress: ws.progress, receipts: ws.receipts}
 	sv.onSaved = onSaved
 	sv.retry, sv.hold, sv.soon = sv.node.Env.NewTimer(sv.SaveNext), sv.node.Env.NewTimer(sv.SaveNext), sv.node.Env.NewTimer(sv.SaveNext)
 	return sv

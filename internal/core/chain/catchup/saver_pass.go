@@ -11,7 +11,7 @@ import (
 )
 
 // A node passes a rejected block by saving its header alone. That makes the number held for streams and heads, but the node
-// neither announces nor serves the block. bodies.go fetches the body if somebody needs it.
+// neither announces nor serves the block. wants_bodies.go fetches the body if somebody needs it.
 
 // hintedOfPassing is how many neighbours, and how many far contacts, hear that young blocks have been passed.
 const hintedOfPassing = 4

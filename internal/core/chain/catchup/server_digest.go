@@ -24,7 +24,7 @@ func (sr *Server) OnDigest(from *peer.Peer, m *wire.Digest) {
 	ready := sr.node.Sync.Ready() && (m.Errand == nil || m.Errand.Start == 0 || sr.records.RunErrand(from, m.Errand))
 	reply := &wire.Heads{Nonce: m.Nonce, Ready: ready, Blind: sr.heads.BlindTo(m.Errand), OnErrand: sr.node.Sync.Ready() && !ready}
 	reply.PeersLost, reply.Outnumbered = sr.memory.PeersLost(), sr.memory.Outnumbered() || m.Doubt && sr.node.Sync.Ready() && sr.memory.MayBeOutnumbered()
-	reply.Trails, reply.NotSaving = sr.readiness.Trails(), sr.readiness.NotSaving()
+	reply.Trails, reply.NotSaving = sr.tracker.Trails(), sr.tracker.NotSaving()
 	reply.Unsure = m.WithinMillis != 0 && sr.node.Sync.Ready() && sr.memory.UnsureWithin(time.Duration(m.WithinMillis)*time.Millisecond)
 	sr.addHeads(reply, m, &from.Abilities, m.Nonce, wire.MaxMessage, func(l *log.Log) bool { return signsFor(from, m, l) })
 	sr.node.Answer(from, reply)

@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"github.com/larkcast/larkcast/internal/core/chain/log"
-	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/env"
 )
 
@@ -15,17 +14,14 @@ import (
 //   - Only the start has a say in numbering: a key may sign after it, and a lapse does not undo that.
 //   - Silence never clears a suspicion of being behind.
 type Tracker struct {
-	node    *log.Node
+	ground
 	sync    *log.Sync // the node's
-	limiter *log.Limiter
 	wants   *Wants
 	saver   *Saver
-	heads   *peers.Table
-	memory  *peers.Memory
 	bases   *Bases
 	endings *Endings
 	records *Records
-	upkeep  *Keeper
+	keeper  *Keeper
 	pursuer *Pursuer
 	keys    Places
 
@@ -42,9 +38,12 @@ type Tracker struct {
 	alarmed   env.Time // when a panel was last asked out of turn
 }
 
-// NewTracker returns a Tracker. Call BeginStart before any event.
-func NewTracker(node *log.Node, limiter *log.Limiter, heads *peers.Table, memory *peers.Memory, endings *Endings, wants *Wants, saver *Saver, upkeep *Keeper, bases *Bases, pursuer *Pursuer, records *Records, keys Places) *Tracker {
-	return &Tracker{node: node, limiter: limiter, heads: heads, memory: memory, endings: endings, wants: wants, saver: saver, upkeep: upkeep, bases: bases, pursuer: pursuer, records: records, keys: keys, sync: &node.Sync}
+// newTracker returns a Tracker. Call BeginStart before any event.
+func newTracker(g ground, endings *Endings, wants *Wants, keeper *Keeper, bases *Bases, pursuer *Pursuer, records *Records, keys Places) *Tracker {
+	return &Tracker{
+		ground: g, endings: endings, wants: wants, saver: wants.saver, keeper: keeper, bases: bases,
+		pursuer: pursuer, records: records, keys: keys, sync: &g.node.Sync,
+	}
 }
 
 func (tr *Tracker) phase() log.Phase { return tr.sync.Phase() }

@@ -44,7 +44,7 @@ func (tr *Tracker) Why() Reason {
 		return Paused
 	case tr.sync.Ready():
 		return ""
-	case tr.saver.Failing() || tr.node.DiskHangs() || s != nil && tr.upkeep.Failing() && !tr.memory.MemorySaved():
+	case tr.saver.Failing() || tr.node.DiskHangs() || s != nil && tr.keeper.Failing() && !tr.memory.MemorySaved():
 		return CannotSave
 	case tr.unreadHoldsStart():
 		return CannotRead

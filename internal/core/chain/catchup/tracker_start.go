@@ -2,14 +2,12 @@ package catchup
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
-	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
@@ -76,13 +74,6 @@ type start struct {
 	settled map[*peers.Row]bool
 }
 
-// sparing is the one producer that a start does not wait for, if log is set.
-type sparing struct {
-	log *log.Log
-	// deferred says that the application keeps deferring its blocks. Otherwise its backlog is large.
-	deferred bool
-}
-
 // lateness marks a peer that a start met after its wait for answers. It waits for what the peer names only
 // once it has caught up with the others, or a stream of newcomers could keep it from ending.
 type lateness uint8
@@ -123,30 +114,6 @@ func (tr *Tracker) BeginStart(cause Reason) {
 	tr.node.Table.CallRoll(tr.memory.Addresses())
 	tr.node.Table.EachPeer(tr.NoteCaller) // before the overlay closes the sessions that a sleep has left idle
 	tr.node.ReviewWithin(0)
-}
-
-// givesUpOn reports whether a peer has been called in vain for ServiceWindow: since its session ended, or since the quorum
-// formed. What it has named cannot come from it, however long other blocks keep coming. It is waited for again if it returns.
-func (tr *Tracker) givesUpOn(r *peers.Row, now env.Time) bool {
-	recalledInVain := tr.start.recalled[r] && now-r.GaveUp >= log.ServiceWindow
-	unheardSince := max(r.Began, r.Peer.Heard, tr.sync.Reached(log.Waiting))
-	return recalledInVain || r.FoundSilent() && now-unheardSince >= log.ServiceWindow
-}
-
-// awaits reports whether a block may have been published before the start. Peers' ages can be too low, and a
-// producer that lost its disk may push an old block again. So that is any that was named until shortly after the wait,
-// or while the node caught up with those.
-func (tr *Tracker) awaits(w *Want) bool {
-	s := tr.start
-	heardEarly := !tr.sync.WaitOver(w.Noted-lateHeaders) || tr.cameWhileCatchingUp(w)
-	named := !w.Pushed && w.Header.Seq <= s.named[w.Log] && (s.proven == nil || w.Header.Seq <= s.proven[w.Log])
-	return w.Published() < s.since || heardEarly || named
-}
-
-// cameWhileCatchingUp reports whether any message had named a block when the node caught up. A ref does, though the header
-// may then wait behind the shreds of the blocks before it.
-func (tr *Tracker) cameWhileCatchingUp(w *Want) bool {
-	return tr.phase() == log.Finishing && w.Trace.Heard <= tr.sync.Reached(log.Finishing)
 }
 
 func (tr *Tracker) reviewStart() {
@@ -255,19 +222,6 @@ func (tr *Tracker) awaitsCallers() bool {
 	return tr.memory.IsBootstrapNode() || tr.memory.ReadySubnets(tr.counts) < tr.memory.ReadyNeeded()
 }
 
-// expectNamed has a start wait for what a peer's first answer names. Those that come after the wait for answers share
-// one further wait, and after that only a chosen peer gets its own. Strangers could otherwise take turns without end.
-func (tr *Tracker) expectNamed(first *peers.Row, now env.Time) {
-	switch s := tr.start; {
-	case first.ClaimCount == 0:
-	case s.latecomers[first] == 0 && (!tr.sync.WaitOver(now) || first.Chosen):
-		s.watchdog.Expect(now)
-	case tr.phase() < log.Finishing:
-		s.latecomers[first] = namedAtFirst
-		s.lateWatchdog.Expect(now)
-	}
-}
-
 // formQuorum begins the wait for the other peers. What kept the quorum away may have kept them away too,
 // so they are all called afresh, and so are holders that had stopped serving.
 func (tr *Tracker) formQuorum() {
@@ -313,208 +267,7 @@ func (tr *Tracker) reviewInformed() {
 	trustedHeard := tr.heads.AllAnswered(tr.node.DialedTrusted()) || tr.sync.LongAnswered()
 	if tr.sync.Informed() && trustedHeard && !tr.sync.Located() && !tr.bases.Locating() && !tr.endings.AwaitsEnds() {
 		tr.sync.NoteLocated()
-		tr.upkeep.Run()
-	}
-}
-
-// reviewNamed marks the rows that have named something which the node has yet to save. It reports whether
-// the node waits for any block that was published before the start, and whether the cause is its own disk, limits or judge.
-func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
-	s := tr.start
-	clear(s.unmet)
-	s.forgetDropped()
-	s.open = 0
-	s.spared = tr.toSpare()
-	tr.proveNamed()
-	waits = tr.reviewRelayed()
-	for _, l := range tr.heads.Claimed() {
-		own := tr.node.Signs(l.Key)
-		greedy := tr.limiter.Greedy(l)
-		for _, cl := range tr.heads.Claims(l) {
-			if !tr.sync.WaitOver(tr.node.Now()) {
-				s.named[l] = max(s.named[l], cl.Top)
-			}
-			switch {
-			case cl.Row.State == peers.Dropped || s.latecomers[cl.Row] != 0 || tr.overLimit(l, cl):
-			case s.settled[cl.Row] && tr.phase() == log.Finishing:
-			case l == s.spared.log && (!s.spared.deferred || tr.onlyDeferred(l, cl)):
-			case cl.Open && !s.settled[cl.Row]:
-				s.unmet[cl.Row] = true
-				s.open += log.One(!tr.givesUpOn(cl.Row, tr.node.Now()))
-				limited := tr.limiter.Refusing(l, log.OverShare) || own && tr.limiter.Refusing(l, log.OverRate)
-				waitsForRoom = waitsForRoom || limited || cl.Judging || tr.bases.Withholds(l, cl) || tr.bases.Vetoed(l)
-			default:
-				waits = waits || !greedy && !tr.givesUpOn(cl.Row, tr.node.Now()) && tr.pursuer.UnlistedNews(l, cl)
-			}
-		}
-	}
-	for _, r := range tr.heads.Rows() {
-		if tr.sync.WaitOver(tr.node.Now()) && tr.counts(r) && s.latecomers[r] == 0 {
-			s.settled[r] = true
-		}
-	}
-	// Later answers and announcements can name such blocks too.
-	for w := range tr.wants.All() {
-		if !tr.spares(w) {
-			if w.Awaited() && tr.awaits(w) {
-				waits = true
-				if tr.getsOwnTime(w) {
-					s.watchdog.allow(w.Ref, w.Noted)
-				}
-				unjudged := w.Pending && tr.wants.Lags(w) && tr.node.Now()-w.Noted > longArrival // so no holder has been asked
-				waitsForRoom = waitsForRoom || unjudged
-			}
-			waitsForRoom = waitsForRoom || w.Whole() && tr.covers(&s.watchdog, w)
-		}
-	}
-	return waits || s.open > 0 || tr.wants.AwaitsHeaders(), waitsForRoom
-}
-
-// proveNamed stops believing the numbers that only a few heads have named. New blocks would else pass for old ones
-// up to a false head, and the chain's own progress would serve that claim.
-func (tr *Tracker) proveNamed() {
-	s := tr.start
-	if s.proven != nil || !tr.sync.WaitOver(tr.node.Now()-lateHeaders) {
-		return
-	}
-	s.proven = map[*log.Log]uint64{}
-	for _, l := range tr.heads.Claimed() {
-		s.proven[l] = max(tr.wants.Known(l), tr.limiter.HighestRefused(l), tr.heads.HeldByMost(l))
-	}
-}
-
-// toSpare picks the producer to spare, among those beside which another is active: the first with a long backlog,
-// or else the one whose deferred blocks keep most claims open.
-func (tr *Tracker) toSpare() (spared sparing) {
-	most := 0
-	for _, l := range tr.heads.Claimed() {
-		if !tr.oneOfSeveral(l.Key) {
-			continue
-		}
-		if !tr.node.Signs(l.Key) && tr.longBacklog(l) && slices.ContainsFunc(tr.heads.Claims(l), func(cl *peers.Claim) bool { return !tr.overLimit(l, cl) }) {
-			return sparing{log: l}
-		}
-		if held := log.Count(tr.heads.Claims(l), func(cl *peers.Claim) bool { return tr.onlyDeferred(l, cl) }); held > most {
-			spared, most = sparing{log: l, deferred: true}, held
-		}
-	}
-	return spared
-}
-
-// longBacklog reports whether what the node has missed of a producer is too large to wait for, or comes too slowly. Nothing
-// tells a hostile key's backlog from an honest one's, so that counts only against blocks that nobody was promised.
-func (tr *Tracker) longBacklog(l *log.Log) bool {
-	s := tr.start
-	slow := tr.sync.Reached(log.Waiting) <= tr.node.Now()-spareAfter && tr.wants.Owes(l, 0, s.named[l])
-	return (slow || tr.missedBytes(l) > spareBacklog) && !tr.mayBeConfirmed(l)
-}
-
-// mayBeConfirmed reports whether enough nodes for a confirmation may have had the blocks of a producer that this one lacks.
-// Only a ready peer's answer shows that it has not: any other may have lost its disk.
-func (tr *Tracker) mayBeConfirmed(l *log.Log) bool {
-	// A single listed node that may have had them settles nothing: the other that confirmed them may deny it.
-	if claiming, possible, needed := tr.listedReplicas(l); needed && (possible == 0 || claiming >= log.Seconded) {
-		return possible > 0
-	}
-	replicas := map[ident.Key]bool{}
-	for _, known := range tr.memory.Others() {
-		replicas[known.Key] = true
-	}
-	if len(replicas) == 0 || replicas[ident.Key{}] {
-		return true // it cannot tell who is missing
-	}
-	for _, r := range tr.heads.Rows() {
-		replicas[r.Peer.Key] = !r.Ready
-	}
-	for _, cl := range tr.heads.Claims(l) {
-		replicas[cl.Row.Peer.Key] = replicas[cl.Row.Peer.Key] || cl.Open
-	}
-	maps.DeleteFunc(replicas, func(key ident.Key, may bool) bool { return !may || key == l.Key })
-	return len(replicas) >= tr.node.Network.Confirmations
-}
-
-// overLimit reports whether a producer's limits keep out what a claim names.
-func (tr *Tracker) overLimit(l *log.Log, cl *peers.Claim) bool {
-	return tr.limiter.Greedy(l) && (tr.limiter.LimitOf(l) == log.OverShare || cl.OverLimit)
-}
-
-// onlyDeferred reports whether a claim waits only for an application that has taken none of the missed blocks for ServiceWindow.
-func (tr *Tracker) onlyDeferred(l *log.Log, cl *peers.Claim) bool {
-	since := tr.node.Now() - log.ServiceWindow
-	return tr.start.advanced <= since && tr.pursuer.OnlyDeferred(l, cl, since)
-}
-
-// spares reports whether the start does without a block for its producer's sake.
-func (tr *Tracker) spares(w *Want) bool {
-	spared := tr.start.spared
-	return w.Log == spared.log && (!spared.deferred || w.Deferred || tr.wants.Yields(w)) || tr.limiter.Greedy(w.Log)
-}
-
-// getsOwnTime reports whether a block gets a wait for service from its header on. A stream of new headers
-// must not keep the start open, so that ends soon after the wait for answers, and for a holder that serves nothing.
-// A pushed block gets it only once it is overdue, or the chain's own progress would keep a false claim alive.
-func (tr *Tracker) getsOwnTime(w *Want) bool {
-	s, now := tr.start, tr.node.Now()
-	if w.Pushed && now-w.Noted <= longArrival || w.Noted <= s.watchdog.since || tr.sync.WaitOver(w.Noted-2*log.ServiceWindow) {
-		return false
-	}
-	return tr.mayBeServed(w, w.Noted)
-}
-
-// mayBeServed reports whether a block may have a holder that had not kept the node waiting for ServiceWindow at some time.
-func (tr *Tracker) mayBeServed(w *Want, at env.Time) bool {
-	return !w.Offered() || slices.ContainsFunc(w.Holders(), func(p *peer.Peer) bool { return !tr.wants.KeptWaiting(w.Log, p, at-log.ServiceWindow) })
-}
-
-// awaitsPushes reports whether a block that was being pushed when the node caught up has not had ServiceWindow to come.
-// A push that brings nothing in longArrival has failed, and its block can come only from a holder that serves.
-func (tr *Tracker) awaitsPushes() bool {
-	now := tr.node.Now()
-	for w := range tr.wants.All() {
-		if !w.Pushed || !w.Awaited() || tr.spares(w) || !tr.cameWhileCatchingUp(w) || now-w.Noted >= log.ServiceWindow {
-			continue
-		}
-		if now-w.Noted <= longArrival || w.Arrived() > 0 || tr.mayBeServed(w, now) {
-			return true
-		}
-	}
-	return false
-}
-
-// awaitsLists reports whether an answer has named blocks whose headers have not had ServiceWindow to come.
-func (tr *Tracker) awaitsLists() bool {
-	return slices.ContainsFunc(tr.heads.Claimed(), func(l *log.Log) bool {
-		awaited := func(cl *peers.Claim) bool { return tr.node.Now() < cl.HeldUntil && tr.pursuer.UnlistedNews(l, cl) }
-		return !tr.limiter.Greedy(l) && slices.ContainsFunc(tr.heads.Claims(l), awaited)
-	})
-}
-
-// missedBytes returns the bytes that a producer's signed headers prove the node to have missed: those that it has
-// saved in this start, and those that it awaits. Of blocks that it has yet to list it knows no size.
-func (tr *Tracker) missedBytes(l *log.Log) int64 {
-	s := tr.start
-	bytes := s.fetched[l]
-	for _, w := range tr.wants.Of(l) {
-		if w.Owed() && w.Published() < s.since {
-			bytes += int64(w.Header.Size)
-		}
-	}
-	return bytes
-}
-
-// NoteSaved takes note of a block that has reached the disk.
-func (tr *Tracker) NoteSaved(l *log.Log, h *block.Header, published env.Time) {
-	tr.noteActive(l, published)
-	s := tr.start
-	if s == nil {
-		return
-	}
-	delete(s.watchdog.own, h.Ref())
-	if published < s.since {
-		s.fetched[l] += int64(h.Size)
-		if !tr.limiter.Greedy(l) {
-			s.advanced = tr.node.Now()
-		}
+		tr.keeper.Run()
 	}
 }
 
@@ -522,7 +275,7 @@ func (tr *Tracker) NoteSaved(l *log.Log, h *block.Header, published env.Time) {
 func (tr *Tracker) storeAllowsEnd() bool {
 	// Streams wait for the bases to be on disk.
 	tr.sync.NoteLocated()
-	tr.upkeep.Run()
+	tr.keeper.Run()
 	if !tr.node.Store.Begun() || tr.saver.Backlogged() || tr.unreadHoldsStart() {
 		return false
 	}
@@ -534,7 +287,7 @@ func (tr *Tracker) storeAllowsEnd() bool {
 		return false
 	}
 	tr.memory.Remember()
-	tr.upkeep.Run()
+	tr.keeper.Run()
 	return s.forced || tr.memory.MemorySaved()
 }
 
@@ -563,7 +316,7 @@ func (tr *Tracker) endStart() {
 		tr.node.Env.Log.Info("the node is ready", "after", (tr.node.Now() - s.since).Round(time.Millisecond), "forced", s.forced)
 	}
 	tr.keys.TakePlaces(s.forced)
-	tr.upkeep.Run()
+	tr.keeper.Run()
 }
 
 func (tr *Tracker) logStart() {
@@ -580,13 +333,6 @@ func (tr *Tracker) unreadHoldsStart() bool {
 	return tr.sync.Starting() && !tr.start.forced && (signs || tr.node.Network.Confirmations == 0) && tr.node.Store.Stats().Blind
 }
 
-// StartSuspectsOld reports whether a block may be from before this run, as far as the run's first start can tell.
-func (tr *Tracker) StartSuspectsOld(l *log.Log, seq uint64) bool {
-	s := tr.start
-	first := s != nil && (s.cause == Starting || s.interrupted)
-	return first && (tr.phase() == log.Polling || seq <= s.named[l])
-}
-
 // MayReview reports whether a review may begin now, and if not, asks for a later one. A start's table has
 // every peer in it, so a node that lags reviews it no more often than its turns come.
 func (tr *Tracker) MayReview() bool {
@@ -601,6 +347,3 @@ func (tr *Tracker) MayReview() bool {
 	s.reviewed = now
 	return true
 }
-
-// Spared returns the producer that the last start did not wait for, or nil, and whether the cause was its deferred blocks or else its backlog.
-func (tr *Tracker) Spared() (l *log.Log, deferred bool) { return tr.spared.log, tr.spared.deferred }

@@ -21,7 +21,7 @@ import (
 //     All others together send at most ListRate Lists a second.
 //   - A search ends only when each peer has answered, or has left versionTries Lists unanswered since it began.
 type VersionSearches struct {
-	node *log.Node
+	ground
 
 	timer *env.Timer
 
@@ -31,8 +31,8 @@ type VersionSearches struct {
 }
 
 // newVersionSearches returns one with no search.
-func newVersionSearches(node *log.Node) *VersionSearches {
-	vs := &VersionSearches{node: node}
+func newVersionSearches(g ground) *VersionSearches {
+	vs := &VersionSearches{ground: g}
 	vs.timer = vs.node.Env.NewTimer(vs.review)
 	return vs
 }

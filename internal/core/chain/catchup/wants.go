@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"github.com/larkcast/larkcast/internal/core/chain/log"
-	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -16,12 +15,9 @@ import (
 //   - The wants, and the bytes that wait for the disk, are bounded for each producer.
 //   - A block is announced, and reported as saved, only once it is on disk with its body.
 type Wants struct {
-	node     *log.Node
-	logs     *log.Set
-	limiter  *log.Limiter
+	ground
 	saver    *Saver
 	versions *VersionSearches
-	heads    *peers.Table
 	endings  *Endings
 	progress Progress
 	receipts Receipts
@@ -36,17 +32,17 @@ type Wants struct {
 	ranBefore     bool // the store is from an earlier run
 }
 
-// NewWants returns a Wants that awaits nothing. application, if set, judges the genuine headers that peers send.
-func NewWants(node *log.Node, logs *log.Set, limiter *log.Limiter, heads *peers.Table, endings *Endings, progress Progress, receipts Receipts, application func(*block.Header) judge.Verdict, onSaved func(*block.Header)) (*Wants, *Saver, *VersionSearches) {
-	ws := &Wants{node: node, logs: logs, limiter: limiter, heads: heads, endings: endings, progress: progress, receipts: receipts, ranBefore: node.Store.Begun()}
-	ws.application, ws.byRef = application, map[block.Ref]*Want{}
+// newWants returns a Wants that awaits nothing, with its Saver and VersionSearches.
+func newWants(g ground, endings *Endings, c Config) *Wants {
+	ws := &Wants{ground: g, endings: endings, progress: c.Progress, receipts: c.Receipts, ranBefore: g.node.Store.Begun()}
+	ws.application, ws.byRef = c.Validate, map[block.Ref]*Want{}
 	ws.validation.rejected = rejections{}
 	ws.RememberRejections(sharedRejections)
 	ws.announcements = announcements{byRef: map[block.Ref]*announcement{}}
 	ws.validation.timer = ws.node.Env.NewTimer(ws.reconsider)
 	ws.bodies = bodies{byRef: map[block.Ref]*need{}, timer: ws.node.Env.NewTimer(ws.reviewBodies)}
-	ws.saver, ws.versions = newSaver(ws, onSaved), newVersionSearches(node)
-	return ws, ws.saver, ws.versions
+	ws.saver, ws.versions = newSaver(ws, c.Saved), newVersionSearches(g)
+	return ws
 }
 
 // backlog is what is awaited of one producer, and what has become of its earlier headers.

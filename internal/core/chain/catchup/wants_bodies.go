@@ -15,7 +15,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// The body of a passed block may be on just a few nodes. It is sought (bodysearch.go) and fetched only while somebody needs it:
+// The body of a passed block may be on just a few nodes. It is sought (wants_bodysearch.go) and fetched only while somebody needs it:
 // this node, if it accepts the block, confirms a later one or is read, or a peer that finds no holder.
 //
 // Invariants:

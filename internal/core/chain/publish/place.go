@@ -51,7 +51,7 @@ func (ks *Keys) TakePlaces(forced bool) {
 		if l == nil || l.Closed() {
 			continue
 		}
-		if spared, deferred := ks.readiness.Spared(); spared == l && deferred && !forced {
+		if spared, deferred := ks.tracker.Spared(); spared == l && deferred && !forced {
 			p.place.deferred, p.place.elsewhere = true, true
 		}
 		ks.mayNumber(p)

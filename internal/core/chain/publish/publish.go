@@ -1,4 +1,5 @@
-// Package publish numbers, signs and saves the blocks of the node's own keys, and has them confirmed.
+// Package publish is both sides of a confirmation. Keys numbers, signs and saves the blocks of the node's own keys, and has
+// them confirmed. Receipts (receipts*.go) is a replica's side: it vouches for saved blocks and objects to refused ones.
 //
 // Invariants:
 //   - A key's next number follows the highest header that the node has signed, saved or been shown.
@@ -22,19 +23,19 @@ import (
 
 // Keys is the keys that sign on this node, and what they share.
 type Keys struct {
-	node      *log.Node
-	logs      *log.Set
-	limiter   *log.Limiter
-	wants     *catchup.Wants
-	saver     *catchup.Saver
-	heads     *peers.Table
-	memory    *peers.Memory
-	bases     *catchup.Bases
-	endings   *catchup.Endings
-	receipts  *Receipts
-	records   *catchup.Records
-	readiness *catchup.Tracker
-	upkeep    *catchup.Keeper
+	node     *log.Node
+	logs     *log.Set
+	limiter  *log.Limiter
+	wants    *catchup.Wants
+	saver    *catchup.Saver
+	heads    *peers.Table
+	memory   *peers.Memory
+	bases    *catchup.Bases
+	endings  *catchup.Endings
+	receipts *Receipts
+	records  *catchup.Records
+	tracker  *catchup.Tracker
+	keeper   *catchup.Keeper
 
 	keys       []*publisher
 	waiting    []*publisher // those with drafts, by how long ago each last had a block saved
@@ -52,13 +53,31 @@ type Keys struct {
 	confirmedEarlier map[ident.Key]store.Position
 }
 
-// New returns the Keys of some signers. Of two for one key the later counts.
-func New(node *log.Node, logs *log.Set, limiter *log.Limiter, heads *peers.Table, memory *peers.Memory, endings *catchup.Endings, wants *catchup.Wants, saver *catchup.Saver, upkeep *catchup.Keeper, bases *catchup.Bases, records *catchup.Records, readiness *catchup.Tracker, receipts *Receipts, signers []signer.Signer, confirmed map[ident.Key]store.Position) *Keys {
-	ks := &Keys{node: node, logs: logs, limiter: limiter, heads: heads, memory: memory, endings: endings, wants: wants, saver: saver, upkeep: upkeep, bases: bases, records: records, readiness: readiness, receipts: receipts}
-	ks.confirmedEarlier = confirmed
+// Config is what Keys and Receipts are built on.
+type Config struct {
+	Node    *log.Node
+	Logs    *log.Set
+	Limiter *log.Limiter
+	Heads   *peers.Table
+	Memory  *peers.Memory
+	CatchUp catchup.Parts
+	// Signers is the keys that sign here. Of two for one key the later counts.
+	Signers []signer.Signer
+	// Confirmed has, for some of them, the highest block that an earlier run reported as confirmed.
+	Confirmed map[ident.Key]store.Position
+}
+
+// New returns the two sides of publishing.
+func New(c Config) (*Keys, *Receipts) {
+	node, parts := c.Node, c.CatchUp
+	ks := &Keys{
+		node: node, logs: c.Logs, limiter: c.Limiter, heads: c.Heads, memory: c.Memory,
+		endings: parts.Endings, wants: parts.Wants, saver: parts.Saver, keeper: parts.Keeper, bases: parts.Bases, records: parts.Records, tracker: parts.Tracker,
+		receipts: newReceipts(node, c.Logs, c.Memory, parts.Wants), confirmedEarlier: c.Confirmed,
+	}
 	node.Bulk.Window.Opened = ks.opened
 	ks.retry, ks.resume = ks.node.Env.NewTimer(ks.retryConfirms), ks.node.Env.NewTimer(ks.publishNext)
-	for _, s := range signers {
+	for _, s := range c.Signers {
 		if p := ks.publisher(s.Key); p != nil {
 			p.Signer = s // such as a guard around the node's own key
 			continue
@@ -70,7 +89,7 @@ func New(node *log.Node, logs *log.Set, limiter *log.Limiter, heads *peers.Table
 			p.topAtStart = latest.Seq
 		}
 	}
-	return ks
+	return ks, ks.receipts
 }
 
 // publisher is one signing key.

@@ -30,8 +30,8 @@ type Receipts struct {
 	again        *env.Timer
 }
 
-// NewReceipts returns a Receipts that has been asked for none.
-func NewReceipts(node *log.Node, logs *log.Set, memory *peers.Memory, wants *catchup.Wants) *Receipts {
+// newReceipts returns a Receipts that has been asked for none.
+func newReceipts(node *log.Node, logs *log.Set, memory *peers.Memory, wants *catchup.Wants) *Receipts {
 	rc := &Receipts{node: node, logs: logs, memory: memory, wants: wants}
 	node.Trust.Serve(wire.WordReceipt, rc.onSignedRequest)
 	rc.again = node.Env.NewTimer(rc.volunteerAgain)

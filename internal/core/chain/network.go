@@ -37,11 +37,11 @@ func (c *Chain) relist() {
 	}
 	c.heads.CompareClosed()
 	for _, l := range c.logs.Relist() {
-		var end uint64
+		var lastAwaited uint64
 		if wants := c.catchup.Wants.Of(l); len(wants) > 0 {
-			end = wants[len(wants)-1].Header.Seq
+			lastAwaited = wants[len(wants)-1].Header.Seq
 		}
-		c.catchup.Endings.NoteClosed(l, end)
+		c.catchup.Endings.NoteClosed(l, lastAwaited)
 	}
 	c.catchup.Pursuer.ReportUnlisted()
 	c.catchup.Wants.DropForbidden()

@@ -63,7 +63,8 @@ type Head struct {
 // Status describes the chain now. Its cost follows the backlog, not the number of producers.
 func (c *Chain) Status() Status {
 	s := Status{
-		Why: c.catchup.Tracker.Why(), Rate: c.node.Bulk.PullRate(), Fetched: c.catchup.Saver.Fetched(), Unlisted: c.heads.UnlistedKeys(), Declined: c.catchup.Wants.Declined(),
+		Why: c.catchup.Tracker.Why(), Rate: c.node.Bulk.PullRate(), Fetched: c.catchup.Saver.Fetched(),
+		Unlisted: c.heads.UnlistedKeys(), Declined: c.catchup.Wants.Declined(),
 	}
 	s.Ready = s.Why == ""
 	s.Excluded, s.Departed, s.Capped = c.catchup.Endings.Exclusions(), c.heads.DepartedKeys(), c.logs.Capped()
@@ -73,7 +74,8 @@ func (c *Chain) Status() Status {
 		blocks, bytes := c.backlog(l)
 		s.BacklogBlocks, s.BacklogBytes = s.BacklogBlocks+blocks, s.BacklogBytes+bytes
 	}
-	if l, deferred := c.catchup.Tracker.Spared(); l != nil && !deferred && slices.ContainsFunc(c.catchup.Wants.Of(l), func(w *catchup.Want) bool { return w.Missed && w.Owed() }) {
+	missed := func(w *catchup.Want) bool { return w.Missed && w.Owed() }
+	if l, deferred := c.catchup.Tracker.Spared(); l != nil && !deferred && slices.ContainsFunc(c.catchup.Wants.Of(l), missed) {
 		s.Spared = []ident.Key{l.Key}
 	}
 	for _, found := range c.catchup.Pursuer.CurrentLags() {

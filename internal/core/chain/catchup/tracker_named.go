@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
@@ -11,6 +12,12 @@ import (
 )
 
 // This file says which of the blocks that peers have named a start waits for.
+
+const (
+	// A block whose header comes within lateHeaders after the wait for answers is waited for, whatever age it is given.
+	// Longer makes each start take longer on a chain whose blocks overlap.
+	lateHeaders = 2 * time.Second
+)
 
 // reviewNamed marks the rows that have named something which the node has yet to save. It reports whether
 // the node waits for any block that was published before the start, and whether the cause is its own disk, limits or judge.

@@ -3,6 +3,7 @@ package catchup
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
@@ -10,6 +11,14 @@ import (
 )
 
 // This file picks the one producer that a start does not wait for.
+
+const (
+	// Of one of several active producers, a backlog whose headers add up to more than spareBacklog bytes is not waited for,
+	// if it cannot have been confirmed.
+	spareBacklog = 256 << 20
+	// Nor is one that is still coming spareAfter after the quorum formed, if it cannot have been confirmed.
+	spareAfter = time.Minute
+)
 
 // sparing is the one producer that a start does not wait for, if log is set.
 type sparing struct {

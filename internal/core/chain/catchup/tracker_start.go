@@ -12,16 +12,8 @@ import (
 )
 
 const (
-	// A block whose header comes within lateHeaders after that wait is waited for, whatever age it is given.
-	// Longer makes each start take longer on a chain whose blocks overlap.
-	lateHeaders = 2 * time.Second
-	// Of one of several active producers, a backlog whose headers add up to more than spareBacklog bytes is not waited for,
-	// if it cannot have been confirmed.
-	spareBacklog = 256 << 20
 	// After a pause of under briefPause, a node may go on among outnumbered peers, as it would have without the pause.
 	briefPause = 15 * time.Second
-	// Nor is one that is still coming spareAfter after the quorum formed, if it cannot have been confirmed.
-	spareAfter = time.Minute
 	// A running node of a small network calls a silent bootstrap address within firstCall. Longer delays each start of a network of one.
 	firstCall = 3 * time.Second
 	// manyClaims is the number of open claims from which a start asks only a panel, until it has caught up with that.
@@ -116,6 +108,7 @@ func (tr *Tracker) BeginStart(cause Reason) {
 	tr.node.ReviewWithin(0)
 }
 
+// reviewStart asks the peers that are due, and takes the start as far as their answers allow.
 func (tr *Tracker) reviewStart() {
 	s, now := tr.start, tr.node.Now()
 	if s.forced {
@@ -137,7 +130,7 @@ func (tr *Tracker) reviewStart() {
 		return
 	}
 	tr.reviewEarlyWait()
-	if tr.phase() >= log.Waiting && !tr.sync.WaitOver(now) && tr.node.Table.RollHeldBack() {
+	if tr.phase() == log.Waiting && !tr.sync.WaitOver(now) && tr.node.Table.RollHeldBack() {
 		tr.sync.WaitFrom(now) // the wait begins once all have been called
 	}
 	if waitsForRoom || !waitsForPeers {
@@ -146,39 +139,41 @@ func (tr *Tracker) reviewStart() {
 	if waitsForRoom {
 		s.lateWatchdog.Reset(now)
 	}
-	nobodyMissing := allKnown && !s.interrupted && !tr.awaitsCallers() && !tr.memory.AwaitsUnlocated() && tr.trustedHaveAnswered()
-	allAnswered := nobodyMissing && tr.heads.Count(func(r *peers.Row) bool { return !r.Complete }) == 0
+	if tr.heardEnough(allKnown) && !tr.stillServed(waitsForPeers) {
+		tr.concludeStart()
+	}
+}
+
+// heardEnough is the first two conditions of a start's end. allKnown says that no more peers are to come.
+func (tr *Tracker) heardEnough(allKnown bool) bool {
+	nobodyMissing := allKnown && !tr.start.interrupted && !tr.awaitsCallers() && !tr.memory.AwaitsUnlocated() && tr.trustedHaveAnswered()
+	allAnswered := nobodyMissing && tr.heads.Count(complete) == len(tr.heads.Rows())
 	// A node that is behind may be ready a moment later, so it goes on asking newcomers.
-	heardEnough := tr.phase() >= log.Waiting && allAnswered && tr.keepsUp() || tr.sync.WaitOver(now)
-	if !heardEnough || tr.wants.AwaitsHeaders() || tr.endings.AwaitsEnds() {
-		return
-	}
-	if waitsForPeers && (!s.watchdog.Stalled(now) || tr.awaitsLists()) {
-		return
-	}
-	// This comes before the node remembers its peers, or they would be most of those that its next start knows.
-	if tr.amongOutnumbered() {
-		tr.BeginStart(s.cause) // they have found that out since they made the quorum
+	return tr.phase() >= log.Waiting && allAnswered && tr.keepsUp() || tr.sync.WaitOver(tr.node.Now())
+}
+
+// stillServed reports whether the third has yet to hold. named says that the node lacks a block which it waits for.
+func (tr *Tracker) stillServed(named bool) bool {
+	return tr.wants.AwaitsHeaders() || tr.endings.AwaitsEnds() || named && (!tr.start.watchdog.Stalled(tr.node.Now()) || tr.awaitsLists())
+}
+
+// concludeStart runs while those conditions hold. It begins again if the answers no longer stand for the network.
+// Otherwise, once the store is ready too, it goes on to the phase Finishing, or ends the start.
+func (tr *Tracker) concludeStart() {
+	switch now := tr.node.Now(); {
+	case tr.amongOutnumbered(): // before the node remembers its peers, or they would be most of those that its next start knows
+		tr.StartAgain() // they have found that out since they made the quorum
 		tr.start.doubts = true
-		return
-	}
-	if tr.cutOff() || tr.deserted() && tr.memory.LastCallBefore(now-cutOffAfter) {
+	case tr.cutOff() || tr.deserted() && tr.memory.LastCallBefore(now-cutOffAfter):
 		tr.BeginStart(CutOff) // the answers are too old to be ready on
-		return
-	}
-	if tr.restsOnOthers() && tr.memory.AwaitsLastCall() || tr.deserted() || !tr.storeAllowsEnd() {
-		return
-	}
-	if tr.phase() == log.Waiting && tr.sync.WaitOver(now) {
+	case tr.restsOnOthers() && tr.memory.AwaitsLastCall() || tr.deserted() || !tr.storeAllowsEnd():
+	case tr.phase() == log.Waiting && tr.sync.WaitOver(now):
 		tr.sync.Advance(log.CaughtUp)
 		tr.admitLatecomers()
 		tr.reviewStart()
-		return
+	case !tr.awaitsPushes():
+		tr.endStart()
 	}
-	if tr.awaitsPushes() {
-		return
-	}
-	tr.endStart()
 }
 
 // restsOnOthers reports whether the start has no majority of its own, and so must hear that its ready peers are still in touch.

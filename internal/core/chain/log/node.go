@@ -20,7 +20,8 @@ import (
 // Node is what every part of the chain knows of the node that it runs in.
 //
 // Invariants:
-//   - Only package chain sets a Node's fields, and after Start only Network. Sync and Pruned name their own writers.
+//   - Only package chain sets a Node's fields, and after Start only Network.
+//     The Tracker changes Sync, and the Keeper Pruned.
 //   - What a peer makes the node send through Answer is paid from a budget, unless it is a private peer.
 type Node struct {
 	Env          *env.Env
@@ -103,7 +104,9 @@ func (nd *Node) ListedKeys() (keys []ident.Key) {
 // Start begins the run. review is what ReviewWithin has called.
 func (nd *Node) Start(review func()) {
 	nd.ID, nd.Started, nd.awake = nd.Self.ID(), nd.Now(), nd.Now()
-	nd.Sync = Sync{env: nd.Env, phase: Ready} // while the store is read; the first start begins before any event
+	// The first start begins once the store is read, before any event. Until then no peer is waited for, so a checkpoint
+	// that the store bears out takes effect at once. See journal/chain-layers.md.
+	nd.Sync = Sync{env: nd.Env, phase: Ready}
 	nd.Pruned.At, nd.tracked = nd.Now(), map[ident.Key]bool{}
 	nd.reviewer = nd.Env.NewTimer(review)
 }

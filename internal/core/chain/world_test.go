@@ -52,6 +52,7 @@ type world struct {
 	clock    envtest.Clock
 	network  *network.Network
 	nodes    []*node
+	traffic  *traffic
 	// parted says whether two nodes cannot reach each other.
 	parted func(a, b int) bool
 	// walled, if set, parts nodes for good, whatever isolate does.
@@ -142,7 +143,7 @@ func newWorld(t *testing.T, size, producers int) *world {
 }
 
 func idleWorld(t *testing.T, size, producers int) *world {
-	w := &world{t: t, paths: nettest.New(time.Second), parted: func(int, int) bool { return false }}
+	w := &world{t: t, traffic: newTraffic(t), paths: nettest.New(time.Second), parted: func(int, int) bool { return false }}
 	w.clock, w.paths.Epoch = w.paths.Clock, time.Unix(1e9, 0)
 	var keys []ident.Key
 	for i := range size {
@@ -413,6 +414,7 @@ func (n *node) turn(event func()) { n.Turn(event) }
 
 func (n *node) leave(p nettest.Packet) {
 	w, to := n.world, n.world.at(p.To.Addr)
+	w.traffic.note(n, to, p)
 	n.sent[p.Tag.Class] += p.Size + wire.IPOverhead
 	if w.parted(n.index, to.index) {
 		return

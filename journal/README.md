@@ -35,7 +35,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [hostile-push](hostile-push.md) † | eight cheap ways to stall a node, and what closed them |
 | **History** | |
 | [store](store.md) | the layout on disk, opening it, and age without a wall clock |
-| [chain-packages](chain-packages.md) | splitting the chain, and one front for the push and the pull |
+| [chain-packages](chain-packages.md) † | splitting the chain, and one front for the push and the pull |
+| [chain-layers](chain-layers.md) | the chain without circles: a phase, one package for majorities, and where the old packages went |
 | [store-packages](store-packages.md) | splitting the store into parts that own their state |
 | [heads-table](heads-table.md) † | one table for holders, lag and readiness; quorums that failed; numbers that never fall |
 | [clean-stops-and-late-peers](clean-stops-and-late-peers.md) | a clean stop is no partition; a late peer keeps its say; a ref names a block |

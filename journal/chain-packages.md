@@ -1,5 +1,7 @@
 # Splitting the chain into packages
 
+Its layout of the chain was replaced: see [chain-layers](chain-layers.md).
+
 ## The problem
 
 `Chain` had over 440 methods, and any of them could change any field. One struct, `log`, held what seven concerns knew of a

@@ -76,4 +76,45 @@ The last row took the relays' mean to 4.8, of the 5 allowed. We kept only a limi
 - **A top-up that reaches far is not always a small one.** The prototype counted a copy as at most a wide push. With 12 of 15 nodes restarting, 3 runs of 400 then broke the relays' mean, by up to 7.3 for 5.
   It now counts so only among several neighbourhoods and with 96 spare stripes, and none of the 400 fails. A large network in a partition was not swept.
 
-RESULTS
+## Where it stands
+
+The aims were a p95 of 0.80, a worst block of 1.05 and an upload of 1.6 on the wide chain, and 0.65 without its faults; 1.5 with liars; a worst block of 0.75 on the fast chain; and 0.80 under a hostile third.
+
+| scenario | nodes | seed | p95 | worst block | upload | |
+| --- | --- | --- | --- | --- | --- | --- |
+| `wide-chain`, as it is | 100 | 104 | 0.773 | 0.88 | 1.58 | Every promise is kept. |
+| `wide-chain`, large shreds, a drain of 2 s | 500 | 102 | **0.825** | 0.91 | 1.55 | The four blocks before the faults: 0.59 to **0.74**. |
+| | 500 | 103 | 0.808 | 0.94 | 1.58 | The four blocks before the faults: 0.67 to 0.70. |
+| `wide-liars`, large shreds, six blocks | 200 | 101 | 0.942 | 1.07 | 2.01 | |
+| `hostile-third`, a drain of 3 s | 500 | 101, 102, 103 | 0.753, 0.695, **0.841** | 1.03, 1.02, 1.17 | 1.93, 1.92, 1.90 | |
+| `fast-chain-faults`, nine blocks, no votes | 500 | 101, 102, 103 | | 0.749, **0.789**, 0.626 | 1.77, 1.75, 1.69 | |
+| The same, 20 blocks with votes | 300 | 104 | 0.531 | 0.72 | 1.82 | Restarted nodes lacked votes 3 s later, when the run ended. Not traced. |
+| Calm `larkspur`, no votes: before, after | 300 | 7 | 0.390, 0.389 | | 1.31, 1.31 | |
+| Calm `fast-chain` | 300 | 7 | 0.348, 0.351 | | 1.30, 1.30 | |
+| Calm `small-blocks` | 200 | 8 | 0.357, 0.352 | | 1.82, 1.84 | |
+
+A run of the wide chain with seed 101 was ended for its memory, 15 GB. An earlier one at 250 nodes had a worst block of 1.25, before the producer was spared the last hop.
+The first run with liars gave 0.87, but their claims had not spread, since pings are rare. They now boast from their start.
+
+**What stands in the way.**
+
+- **Weak pairs.** In seed 102, three pairs of siblings were weak together. They got 130 to 170 stripes in 50 ms, which is all that their uplinks send, and that alone is 0.55 s for 31 MiB. The slowest blocks after the hit one
+  are those after the dead return, when the members are a quarter more and the mute are still mute. Only help from beyond the sibling can shorten that.
+- **The producer.** One copy takes a gigabit 0.29 s, and strong neighbourhoods wait for it: 220 to 260 stripes in 50 ms.
+- **The first block after a hostile third turns** takes 1.0 to 1.2 s. Nobody can name a relay before a block has come short. It is one block in 15, so its faster half decides the p95.
+  Without votes, which reveal the mute class sooner, it took 1.7 s in an earlier build.
+- **Networks of three hops,** above about 1,300 nodes, have delegates that no inquiry reaches. None was run.
+
+## What might do nothing
+
+Each was switched off alone, at 200 nodes without votes, on one seed. The figures are the p95 and the worst block's.
+
+| off | fast chain with faults | hostile third, five blocks |
+| --- | --- | --- |
+| Nothing | 0.426, 0.46 | 1.02, 1.20 |
+| The classes' record from the neighbourhood | 0.436, 0.51 | 1.16, 1.35 |
+| Audits | 0.441, 0.51 | 1.08, 1.25 |
+| Recalls | the same run | |
+| The limit on a delegate's downlink | the same run | |
+
+Worth has replaced neither the classes nor the audits. Recalls are for wide blocks, and the limit for slow downlinks, which these runs lack. So nothing was deleted. The other scenarios were not run so.

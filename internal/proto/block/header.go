@@ -100,14 +100,16 @@ func (h *Header) LongRef() (ref Ref, tail uint64) {
 	return Ref(binary.BigEndian.Uint64(sum[:])), binary.BigEndian.Uint64(sum[8:])
 }
 
-// RefCache remembers the Ref of one header, which each of a block's manifests repeats. The zero value is ready.
-type RefCache struct {
+// RefCache remembers the Refs of a few headers, which each of a block's manifests repeats. The pushes of
+// neighbouring blocks overlap. The zero value is ready.
+type RefCache [4]struct {
 	header Header
 	ref    Ref
 }
 
 // Of returns h.Ref().
-func (c *RefCache) Of(h *Header) Ref {
+func (cache *RefCache) Of(h *Header) Ref {
+	c := &cache[(h.Seq+uint64(h.Producer[0]))%uint64(len(cache))]
 	if c.ref == 0 || c.header != *h {
 		c.header, c.ref = *h, h.Ref()
 	}

@@ -9,6 +9,8 @@ import (
 const (
 	// A Stock keeps so many bodies and so many pieces of side room: what two blocks give back between two arrivals.
 	stockBodies, stockSides = 2, 64
+	// Small blocks come back by the dozen, so it keeps more bodies while they fit in stockBytes.
+	stockBytes = 4 << 20
 	// A new body has 1/headroom to spare, so that a somewhat larger block fits in it later.
 	// A block may leave up to twice that unused.
 	headroom = 8
@@ -73,10 +75,15 @@ func (s *Stock) putBody(body []byte) {
 		s.wide.put(body)
 		return
 	}
-	if len(s.bodies) == stockBodies {
-		s.bodies = slices.Delete(s.bodies, 0, 1)
-	}
 	s.bodies = append(s.bodies, body)
+	kept, bytes := 0, 0
+	for _, body := range slices.Backward(s.bodies) {
+		if bytes += cap(body); kept >= stockBodies && bytes > stockBytes {
+			break
+		}
+		kept++
+	}
+	s.bodies = slices.Delete(s.bodies, 0, len(s.bodies)-kept)
 }
 
 // takeSide returns size bytes, which may hold anything.

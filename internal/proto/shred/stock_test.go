@@ -25,3 +25,15 @@ func TestAWideBodyGoesToOneLaterBlockOfItsClassUnlessTheNodeHasBeenIdle(t *testi
 		}
 	})
 }
+
+func TestAStockKeepsTwoBodiesOrAsManyAsFitItsBytes(t *testing.T) {
+	for size, want := range map[int]int{stockBytes / 32: 32, stockBytes / 3: 3, stockBytes: stockBodies} {
+		var s Stock
+		for range 40 {
+			s.putBody(make([]byte, size))
+		}
+		if len(s.bodies) != want {
+			t.Errorf("it keeps %d bodies of %d bytes, not %d", len(s.bodies), size, want)
+		}
+	}
+}

@@ -91,6 +91,8 @@ A relay's 8.3 at 1.5 MB, before the last row above, when it sent four copies:
 So 7.4 is 1.5 times the old roofline of 4.8, and 2.2 times the 3.3 that the faster arithmetic allows. The one sender is the next limit: it took 3.2 ms for each megabyte of blocks, or 0.9 of a core.
 
 **Blocks of 128 KB** have stripes of four shreds, so they pay four times as often for a stripe, and twelve times as often for a signature and a sync. No function has over 6% of that profile.
+Keeping 4 MiB of small bodies in stock, and the refs of four headers, came after the result above. On two shared cores that took a leaf from 10.0, 9.9 and 10.7 to 9.1, 9.5 and 9.6, and the relay from 19.9, 19.3 and 21.4 to 18.4, 19.3 and 19.4.
+On the benchmark's machine the host disturbed two rounds of three, and the relay had 15.0, 14.7 and 17.9 before, and 14.5, 17.2 and 17.0 after. So no gain is shown for it.
 The next step is for a relay to take all the stripes that one peer hands it together as one duty, or for the header to name a longer stripe. **A producer** with header version 2 must code and hash all the parity before it signs, which is 38% of its profile.
 
 ## Three hundred nodes
@@ -125,7 +127,7 @@ Its [table](../internal/lab/sim/cost.go) had 3 µs for any datagram in, and 1.2 
 It does not model that manifests go first, nor that shreds are taken in one step. The tests of real nodes in virtual time do both.
 
 The new prices move seeds. While they were tried, 2034 was ready 0.1 s late once, and `210200f`, `3094f` and `77300016f` passed or failed by turns. None of those was traced.
-Seed 18 of `TestABlockKeepsItsMeanAsMostNodesRestart` failed once. Of 400 seeds of that test, 5 failed with the new prices and 4 without, so that bug is not theirs.
+Seed 18 of `TestABlockKeepsItsMeanAsMostNodesRestart` failed once. Of 400 seeds of that test, 5 failed with the new prices and 4 without, so that bug is not theirs. After later changes to the push none of the 400 failed, and we do not know which ended it.
 
 ## Tests
 

@@ -84,7 +84,7 @@ The aims were a p95 of 0.80, a worst block of 1.05 and an upload of 1.6 on the w
 | --- | --- | --- | --- | --- | --- | --- |
 | `wide-chain`, as it is | 100 | 104 | 0.773 | 0.88 | 1.58 | Every promise is kept. |
 | `wide-chain`, large shreds, a drain of 2 s | 500 | 102 | **0.825** | 0.91 | 1.55 | The four blocks before the faults: 0.59 to **0.74**. |
-| | 500 | 103 | 0.808 | 0.94 | 1.58 | The four blocks before the faults: 0.67 to 0.70. |
+| | 500 | 103 | **0.808** | 0.94 | 1.58 | The four blocks before the faults: **0.67 to 0.70**. |
 | `wide-liars`, large shreds, six blocks | 200 | 101 | 0.942 | 1.07 | 2.01 | |
 | `hostile-third`, a drain of 3 s | 500 | 101, 102, 103 | 0.753, 0.695, **0.841** | 1.03, 1.02, 1.17 | 1.93, 1.92, 1.90 | |
 | `fast-chain-faults`, nine blocks, no votes | 500 | 101, 102, 103 | | 0.749, **0.789**, 0.626 | 1.77, 1.75, 1.69 | |

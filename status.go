@@ -116,7 +116,8 @@ type DiskStatus struct {
 
 // VoteStatus describes the flow of votes.
 type VoteStatus struct {
-	Cast      uint64  `json:"cast"`
+	Cast uint64 `json:"cast"`
+	// Delivered and PerSecond count the votes that come to the node. That is all of them only while Groups is 256.
 	Delivered uint64  `json:"delivered"`
 	PerSecond float64 `json:"per_second"`
 	// Groups is how many of the 256 groups of votes the node takes: those that its streams read, or all for the sake of its peers.

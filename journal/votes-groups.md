@@ -111,7 +111,7 @@ With it, the voter that is 300 ms from every relay and the only relay of 11 memb
 
 **Contacts that restart.** A voter and two contacts were cut off, vouched for each other, and the contacts restarted. The others were told of 0 to 10 of 200 lost votes.
 An agreement had ended the recall for good. Now a peer's census that lacks votes of this node begins it again.
-That needs one contact which ran during the cut. A voter that is not behind sentries, and never meets one, still tells nobody.
+That needs one contact which ran during the cut. [A review](votes-groups-review.md) closed that gap.
 
 **Reported, and then delivered.** A node with no room did not seek a slot, so it reported the loss at once, and fetched the votes when it had room: 395 reported and none lost.
 A loss is now held until nobody can fetch its votes. That exposed a late vote taking the place of one counted in another slot, which a mask of slots now prevents.
@@ -120,6 +120,4 @@ Holding the losses from before a start as long was needless, and made a real tes
 ## What stands in the way
 
 - Holders verify every vote, and are about three nodes in ten here. They bound a network at 24,000 votes a second.
-- In a starved storm narrow voters count 9 to 15% of their votes as `drop_vote_unacknowledged`, though they spread, as holders do with a quarter when all read. Asking one witness halved it.
 - One contact of `977975b4` keeps a node a holder, so the gain comes at the end of an upgrade.
-- `TestVotersWithFullUplinksLoseNoVotesUnderHeavyLoss`, in which all nodes read, fails on one seed or another as unrelated timing moves: seed 2 at `37d0d007`, and later seed 1, which passed before and after groups landed. It is not traced.

@@ -52,7 +52,7 @@ type memberCopy struct {
 // oldest first and no faster than the uplink carries them, and takes new ones only while it has credit.
 //
 // Invariant: a vote leaves the outbox by release, when a peer has shown that it has the vote, or by giveUp,
-// which counts it. Only a node that has always been alone owes its votes to nobody.
+// which counts it or leaves that to doubts. Only a node that has always been alone owes its votes to nobody.
 //
 // Where the uplink has room, the node hands them to every cell itself. Where it is congested, one copy goes
 // to a carrier, which does that in its place.
@@ -69,6 +69,7 @@ type outbox struct {
 	silence  silence
 	paths    paths
 	refusals refusals
+	doubts   *doubts
 	upstream *upstream
 
 	votes map[*wire.Vote]*custody
@@ -94,6 +95,7 @@ func newOutbox(r *relay) *outbox {
 	o.flights = newFlights(o.env, o.credit, o.goodput)
 	o.carriers = newCarriers(o)
 	o.receipts = newReceipts(o)
+	o.doubts = newDoubts(o)
 	o.timer = o.env.NewTimer(func() {
 		o.send()
 		r.flush()
@@ -164,11 +166,13 @@ func (o *outbox) release(vote *wire.Vote) {
 // another member has acked count that loss themselves.
 func (o *outbox) giveUp(vote *wire.Vote) {
 	c := o.votes[vote]
-	out := len(c.holders) > 0 || o.tallied(vote)
+	out := len(c.holders) > 0 || o.tallied(vote, c.parcel)
 	switch {
 	case out:
 	case c.where == inQueue && !o.silence.lastedSince(c.added): // peers were heard all along, and every try has failed
 		o.env.Count("drop_vote_not_spread")
+	case c.where == withCarrier && o.relay.load.starved():
+		o.doubts.add(vote, c)
 	default: // it may be only the answer that is missing
 		o.env.Count("drop_vote_unacknowledged")
 	}
@@ -180,8 +184,8 @@ func (o *outbox) giveUp(vote *wire.Vote) {
 }
 
 // tallied reports whether the tally of a peer other than its carrier has shown a vote.
-func (o *outbox) tallied(vote *wire.Vote) bool {
-	s, last := o.window.slotOf(vote), o.votes[vote].parcel
+func (o *outbox) tallied(vote *wire.Vote, last *parcel) bool {
+	s := o.window.slotOf(vote)
 	return s != nil && slices.ContainsFunc(s.holders, func(p *peer.Peer) bool { return last == nil || p != last.carrier })
 }
 
@@ -349,6 +353,7 @@ func (o *outbox) isSending(vote *wire.Vote) bool {
 // returned notes that a peer has sent a vote which the node holds.
 func (o *outbox) returned(vote *wire.Vote, from *peer.Peer) {
 	o.receipts.returned(vote, from)
+	o.doubts.returned(vote, from)
 	c := o.votes[vote]
 	if c != nil && c.toNeighbours && c.tries == 1 {
 		o.silence.answered()

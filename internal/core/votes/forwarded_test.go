@@ -184,3 +184,54 @@ func TestVotesThatDieWithTheContactsOnTheirSideOfACutAreReported(t *testing.T) {
 		}
 	}
 }
+
+// loseContacts cuts a voter off with its only contacts, which vouch for its votes. They then restart, and join the rest.
+func loseContacts(t *testing.T, othersRate int, narrow bool) {
+	w := newWorld(t, 9, 0)
+	voter, contacts, others := w.nodes[0], w.nodes[1:1+holdersEach], w.nodes[1+holdersEach:]
+	voter.Contacts = slices.DeleteFunc(voter.Contacts, func(p *peer.Peer) bool { return slices.Contains(others, p.Session.(*node)) })
+	strangers := func(nodes []*node) { // nobody polls the voter, as behind NAT
+		for _, n := range nodes {
+			n.Contacts = slices.DeleteFunc(n.Contacts, func(p *peer.Peer) bool { return p == n.view[voter] })
+		}
+	}
+	strangers(w.nodes[1:])
+	if narrow {
+		voter.up = 100 * mbit
+		voter.read()
+	}
+	if w.run(retention + Window); voter.window.narrow() != narrow {
+		t.Fatalf("the voter takes %q", voter.window.groups)
+	}
+	w.part(w.nodes[:1+holdersEach])
+	var cast []string
+	for range 20 {
+		cast = append(cast, w.vote(w.nodes[:1], 100, 100*time.Millisecond)...)
+		w.vote(others, 10*othersRate, 100*time.Millisecond)
+	}
+	w.run(3 * retention)
+	for _, n := range contacts {
+		n.start()
+		strangers([]*node{n})
+		voter.do(func() { voter.Renewed(voter.view[n]) })
+	}
+	w.part(nil)
+	w.run(3 * tellingTime)
+	for _, n := range others {
+		if lost := n.lacks(cast); lost != len(cast) || n.missed != lost {
+			t.Errorf("%d votes were lost, and readers were told of %d", lost, n.missed)
+		}
+	}
+}
+
+func TestAVoterWhoseContactsHaveAllRestartedTellsOfItsLostVotes(t *testing.T) {
+	t.Parallel()
+	for _, othersRate := range []int{0, 10, 50} {
+		loseContacts(t, othersRate, false)
+	}
+}
+
+func TestANarrowVoterWhoseContactsHaveAllRestartedTellsOfItsLostVotes(t *testing.T) {
+	t.Parallel()
+	loseContacts(t, 10, true)
+}

@@ -104,6 +104,9 @@ func (v *Votes) Renewed(p *peer.Peer) {
 	if known := v.relay.interest.peers.Find(p); known != nil {
 		*known = peerInterest{}
 	}
+	if met := v.intake.losses.elders.met.Find(p); met != nil {
+		*met = 0
+	}
 }
 
 // holds reports whether a peer takes every vote, as far as the node knows.
@@ -145,7 +148,7 @@ func (i *interest) needed() bool {
 		return true
 	}
 	speed := func(up float64) float64 { return math.Round(math.Log2(up)) }
-	own, better := speed(up), 0
+	own, better := speed(min(up, peer.BelievedKbit*wire.Kbit)), 0 // as its peers rank it
 	for _, p := range table.Within(i.self.Subtree(table.Depth())) {
 		// Blame is no reason to doubt a holder: it comes of lag and lost datagrams too, and more holders would add to those.
 		theirs, sound := speed(route.Uplink(p)), !p.Gone && !p.Unanswering(now) && !p.Banned(now)

@@ -366,3 +366,51 @@ func TestAPeerThatRestartsIsAHolderUntilItSaysOtherwise(t *testing.T) {
 	w.run(time.Second)
 	w.expect([]*node{n}, slices.Concat(cast[:]...), 1)
 }
+
+// Peers believe no claim above a gigabit, so each node would take itself for the fastest.
+func TestMostNodesAreNarrowOnLinksOfTenGigabits(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16, 0)
+	for _, n := range w.nodes {
+		n.up = 10_000 * mbit
+	}
+	for _, n := range w.nodes {
+		n.start()
+		n.read(1)
+	}
+	w.run(retention + Window)
+	if holders := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.window.narrow() }); len(holders) > 2*holdersEach {
+		t.Errorf("%d of %d nodes hold every vote", len(holders), len(w.nodes))
+	}
+}
+
+// A starved push may bring a vote back only after its window. Here every other vote does not come back at all, unless it is asked for then.
+func TestAStarvedVoterCountsOnlyTheVotesThatNoWitnessHas(t *testing.T) {
+	t.Parallel()
+	for _, witnessed := range []bool{true, false} {
+		w, narrow, holders := narrowWorld(t)
+		voter := narrow[0]
+		w.starve(3 * time.Second)
+		w.vote(narrow[:1], 400, 2*time.Second) // so that it goes through carriers, and sees them at work
+		before := voter.givenUp()
+		for _, n := range w.nodes {
+			n.filter = func(m wire.Message) wire.Message {
+				b, isBatch := m.(*wire.VoteBatch)
+				if !isBatch || n == voter {
+					return m
+				}
+				return &wire.VoteBatch{More: b.More, Answer: b.Answer, Votes: slices.DeleteFunc(slices.Clone(b.Votes), func(v *wire.Vote) bool {
+					return v.ShortID()%2 == 0 && (!witnessed || timely(v, n.window.now(), time.Second))
+				})}
+			}
+		}
+		cast := w.vote(narrow[:1], 400, 2*time.Second)
+		w.run(retention)
+		if witnessed {
+			w.expect(holders, cast, 1)
+		}
+		if given := voter.givenUp() - before; witnessed && given > 0 || !witnessed && given < len(cast)/4 || voter.Owed() > 0 {
+			t.Errorf("witnessed is %v, and it counted %d of %d votes and owes %d", witnessed, given, len(cast), voter.Owed())
+		}
+	}
+}

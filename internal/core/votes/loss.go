@@ -40,6 +40,7 @@ type losses struct {
 	reporter *reporter
 	// accounts does all this for the readers that name groups.
 	accounts *accounts
+	elders   elders
 	// lacks is told of slots in which votes are missing that peers may have.
 	lacks func(first, last uint64)
 	ring  [ringSlots]slotCounts
@@ -789,6 +790,11 @@ func (r *reporter) sweep(end uint64) {
 		r.reportUnknown(r.sweeps[0].end)
 		r.sweeps = r.sweeps[1:]
 	}
+}
+
+// doubtsSoon reports whether the latest period of a sweep will be reported within some time, unless a peer vouches for it.
+func (r *reporter) doubtsSoon(within time.Duration) bool {
+	return !r.window.narrow() && len(r.sweeps) > 0 && r.sweeps[0].due-r.env.Now() <= within && !r.vouchedFor(r.sweeps[0].end-1)
 }
 
 func (r *reporter) lastEnd() uint64 {

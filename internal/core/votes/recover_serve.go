@@ -154,8 +154,9 @@ func (s *server) wanted(by *peer.Peer, w *wire.VoteWant) (votes []*wire.Vote) {
 		if slot == nil {
 			continue
 		}
-		pressed, held := s.outbox.pressed() || s.window.narrow(), slot.all()
-		if pressed { // other nodes can serve the rest
+		// Other nodes can serve the rest. But a vote that a peer still lacks after its window may have no holder with a free uplink.
+		pressed, held := s.outbox.pressed() && f.Slot >= s.window.oldest() || s.window.narrow(), slot.all()
+		if pressed {
 			held = slices.Values(slot.stranded)
 		}
 		if pressed && len(slot.stranded) == 0 {
@@ -213,14 +214,14 @@ func (w *window) firstUntold() uint64 {
 }
 
 // poll returns the tally that asks for a peer's. It begins with the owed and untold slots, even if they are empty, so that the answer does too.
-// Such an answer has little room for the past, so a node that keeps up leaves them out of every other poll. Those show the unshown and the forwarded periods in turn.
-func (w *window) poll(end uint64) *wire.VoteTally {
+// Such an answer has little room for the past, so every other poll leaves them out, unless the node is behind or lacking. Those show the unshown and the forwarded periods in turn.
+func (w *window) poll(end uint64, lacking bool) *wire.VoteTally {
 	w.polls++
 	from, other := min(w.withOwed(w.oldestTallied()), w.firstUntold()), w.polls%2 == 0
 	if w.narrow() {
 		return w.narrowPoll(min(from, end))
 	}
-	if other && w.joined && from > w.start()>>slotBits && !w.filling() {
+	if other && !lacking && w.joined && from > w.start()>>slotBits && !w.filling() {
 		from = w.oldestTallied()
 	}
 	if from == w.oldestTallied() {
@@ -333,6 +334,9 @@ func (w *window) narrowPoll(first uint64) *wire.VoteTally {
 			t.Slots = append(t.Slots, make([]wire.SlotSum, int(index-t.First)-len(t.Slots))...)
 			t.Slots = append(t.Slots, wire.SlotSum{Count: uint32(len(s.stranded))})
 		}
+	}
+	if order := w.forwarded.order; len(order) > 0 {
+		w.forwarded.show(t, order[w.polls%len(order)])
 	}
 	return t
 }

@@ -201,3 +201,11 @@ func TestANodeThatStartsCutOffForLongTellsWhatItLacksOfItsFirstWindow(t *testing
 		}
 	}
 }
+
+// Half of the answers are then of an older page, and a node that sees no votes polls seldom.
+func TestAnIdleNetworkReportsNoTimeAsUnknown(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 0)
+	w.run(8 * pagePeriods * periodLength)
+	expectNoReports(t, w.nodes)
+}

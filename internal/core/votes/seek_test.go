@@ -128,3 +128,19 @@ func TestNoVoteIsReportedThatComesAfterAll(t *testing.T) {
 		t.Errorf("%d votes are lost and %d were regained, and readers were told of %d", lost, n.counted("votes_regained"), n.missed)
 	}
 }
+
+// Each takes the other for a node that can serve them.
+func TestAVoteThatOnlyNodesWithFullUplinksHoldSpreadsAfterItsWindow(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 0)
+	w.run(Window)
+	voter, carrier := w.nodes[0], w.nodes[1]
+	w.clock.Every(time.Millisecond, func() { voter.relay.outbox.unsentBytes, carrier.relay.outbox.unsentBytes = 1<<30, 1<<30 })
+	vote := voter.sign("x", voter.wall())
+	voter.hear(carrier, batch(vote))
+	carrier.hear(voter, batch(vote))
+	w.run(Window - time.Second)
+	w.expect(w.nodes[2:], []string{"x"}, 0)
+	w.run(retention)
+	w.expect(w.nodes, []string{"x"}, 1)
+}

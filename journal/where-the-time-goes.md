@@ -62,3 +62,49 @@ which is 3.4 ms [at the roofline](relay-profile.md#the-roofline), and ten nodes 
 
 **The question, written before the run.** Those changes were measured on one warm machine and in the simulator. Do they hold where memory is fresh, hosts steal and packets cross tunnels, and where is the time now?
 The same 125 machines run the old build and the new in turn.
+
+The new build is `88b1c4d6`. These were other machines than above, **with no AVX-512**, for 153 core-hours. The commands are the same, with the seeds 9103 (wide) and 9104.
+The runs were in the order of the columns, one each, so the first of each kind met memory that its machines had never touched. `977975b4` ran the halves after the new build, and has no timeline: its p50 was 0.94 s and its p95 **3.77 s**.
+
+| seconds from the publish call | `wide-chain`, 125 nodes | `wide-chain-halves`, 125 | `larkspur`, 10,000 | the same at `494d11e0` |
+| --- | --- | --- | --- | --- |
+| **p95, and its limit** | **1.87, and 0.50** | **0.69, and 0.32** | **1.44, and 0.35** | **1.44** |
+| the typical arrival; the slowest 1% | 1.09; 2.05 | 0.48; 0.91 | 0.85; 1.99 | 0.88; 2.04 |
+| *When half of the nodes, 90% and the last had the median block* | | | | |
+| on the producer's disk | 0.17 | 0.04 | 0.05 | 0.04 |
+| first word of it | 0.30, 0.34, 0.38 | 0.13, 0.18, 0.21 | 0.20, 0.26, 1.01 | 0.18, 0.24, 0.61 |
+| enough shreds | 1.03, 1.14, 1.25 | 0.44, 0.50, 0.51 | 0.73, 1.02, 2.21 | 0.72, 1.00, 2.67 |
+| rebuilt and hashed | 1.07, 1.27, 1.35 | 0.46, 0.52, 0.56 | 0.80, 1.09, 2.84 | 0.82, 1.13, 2.77 |
+| saved | 1.11, 1.28, 1.44 | 0.47, 0.52, 0.59 | 0.85, 1.18, 3.07 | 0.89, 1.23, 3.33 |
+| the long tail | 0.16 | 0.07 | 1.89 | 2.09 |
+| *Means of the first 90%, and of the last tenth* | | | | |
+| waiting for the producer | 0.21, 0.21 | 0.05, 0.05 | 0.05, 0.05 | 0.04, 0.04 |
+| waiting for the first relay | 0.13, 0.13 | 0.09, 0.11 | 0.16, 0.20 | 0.16, 0.19 |
+| waiting for shreds | 0.76, 0.92 | 0.33, 0.37 | 0.54, 1.13 | 0.54, 1.02 |
+| computing: the rebuild | 0.05, 0.12 | 0.02, 0.04 | 0.04, 0.11 | 0.07, 0.16 |
+| on disk | 0.02, 0.06 | 0.01, 0.02 | 0.05, 0.13 | 0.06, 0.17 |
+| within those, waiting for a processor | 0.05, 0.28 | 0.01, 0.06 | 0.11, 0.43 | 0.17, 0.48 |
+| beside those, sending | 0.38, 0.23 | 0.18, 0.12 | 0.07, 0.04 | 0.06, 0.05 |
+| a direct transfer would take | 0.30, 0.29 | 0.17, 0.19 | 0.16, 0.16 | 0.16, 0.16 |
+| *Their machines' processors, up to the 90%* | | | | |
+| user code | 8%, 7% | 8%, 7% | 31%, 21% | 35%, 26% |
+| kernel | 13%, 14% | 11%, 12% | 31%, 24% | 31%, 25% |
+| stolen by the host | 6%, **23%** | 5%, **22%** | 8%, **40%** | 6%, **34%** |
+| idle, for the disk | 0%, 0% | 0%, 0% | 1%, 1% | 1%, 1% |
+| idle | 73%, 55% | 76%, 59% | 29%, 14% | 27%, 14% |
+| upload; sessions; sends a second | 1.59; 91; 873 | 1.62; 91; 948 | 1.54; 201; 59 | 1.42; 408; 63 |
+| CPU for a node and block; memory at p95 | 744 ms; 597 MB | 299 ms; 397 MB | 110 ms; 71 MB | 116 ms; 73 MB |
+| promises | kept | kept | **39 late arrivals** | kept |
+
+The limit for the halves is counted as for whole blocks, from a direct transfer of 0.24 s.
+
+**What holds.** The same bytes in halves take 0.18 of the release's time, and about twice the limit. The two ends of such a block are 0.08 s. The sessions at 10,000 nodes are halved.
+
+**What stands in the way.**
+
+- **`larkspur` gained nothing.** Its time is the wait for shreds on busy machines, and their load is sends and wake-ups, which fell by only 6%. The cheaper bytes show in the rebuild alone, and the upload rose by 8%.
+  The last tenth is again on the machines that lose most to their hosts. The ten late arrivals that the report lists were on one machine, which was 98% busy and lost 4% of its packets. The old build had none, two minutes later, but that machine's host may have changed.
+- **32 MiB are no faster at p95 than before,** though the median fell from 1.44 s on better processors. The blocks' own p95s are 0.91 to 1.57 s, but for three of 1.85 to 2.08 s in the 3 s after the faults. The wait for shreds is two thirds of the time, on idle machines.
+  One suspect is the tunnels: backbone nodes declare 10 Gbit/s, are now believed up to 4, and upload 5.5 block sizes in the mean, which is 1.6 Gbit/s of the tunnel's 2.2 even if it were spread evenly. The halves send as much and are fast, so that cannot be all.
+  The other is the cold start: the producer took 0.21 s against 0.05 for half the bytes. Neither was isolated. The next run should put the halves first.
+- Writing into the page cache is still 11% of a wide node's profile, and faulting memory in beforehand another 4%. Growing the decoder's rooms was 3%, since it copied what nobody reads. That is mended.

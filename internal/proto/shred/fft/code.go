@@ -131,7 +131,13 @@ func choose(shreds [][]byte, data int) (used int, enough bool) {
 
 func ceilDiv(a, b int) int { return (a + b - 1) / b }
 
-func resized[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
+// resized returns n elements, which may hold anything. Growing the slice would copy megabytes that nobody reads.
+func resized[T any](s []T, n int) []T {
+	if cap(s) < n {
+		return make([]T, n, n+n/2)
+	}
+	return s[:n]
+}
 
 func zeroed[T any](s []T, n int) []T {
 	s = resized(s, n)

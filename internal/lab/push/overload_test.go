@@ -229,7 +229,7 @@ func TestSmallBlocksBeyondTheProcessorsReachTheCallerAndTheRestStayOnTime(t *tes
 	l := newLoad(t, "overload", "nodes=6", "duration=14s", "drain=8s", "blocks.size=2000", "blocks.interval=2ms", "blocks.producers=6", "blocks.skew=0")
 	l.Plan.Limits = network.DefaultLimits
 	l.Plan.Limits.BlocksPerSecond = 1000
-	l.Options.Machines.Slowdown = 20
+	l.Options.Slowdown = 20
 	l.run(t)
 	var delivered [2]int // in the two halves of the time from 4 s on
 	atOnce, worst := 0, time.Duration(0)

@@ -240,3 +240,29 @@ func TestAStageThatIsCutShortOrRemovedOnARealDiskIsNeverTakenForSaved(t *testing
 		})
 	}
 }
+
+// The random schedules' rot passes over a stage, since their checker knows only of rot in saved blocks.
+func TestRotInAStageIsFoundOnReadAndMendedByAnotherSave(t *testing.T) {
+	const size = 1 << 18
+	disk := memfs.New()
+	s := st.Open(t, disk)
+	item := staged(s, wideBlock(st.Bob, 1, size))
+	writeAhead(item, 0, size)
+	files, err := disk.List()
+	st.Must(t, err)
+	for name, length := range files {
+		if strings.HasSuffix(name, ".seg") && length >= size {
+			disk.Flip(name, size/2)
+		}
+	}
+	st.Save(t, s, 0, item)
+	if _, err = st.Open(t, disk.AfterPowerLoss(seeded(1))).Read(item.Header); err == nil {
+		t.Error("the damaged block is read after a restart")
+	}
+	_, err = s.Read(item.Header)
+	wantErr(t, err, store.ErrDamaged)
+	wantEqual(t, "that the damaged block is held", s.Has(item.Header), false)
+	again := wideBlock(st.Bob, 1, size)
+	st.Save(t, s, 0, again)
+	wantHeld(t, s, again)
+}

@@ -28,10 +28,8 @@ func (t *Trial) AddHeaderSwitches() {
 	}
 }
 
-// AddWideBlocks gives up to three of a trial's blocks from an eighth of the largest size to all of it.
-// It raises the links to those of a wide chain, since one copy takes a home's 20 Mbit/s longer than a block may be late.
-func (t *Trial) AddWideBlocks() {
-	d := drawing{t, rand.New(plan.Source(t.Plan.Seed, "wide blocks"))}
+// RaiseLinks gives a trial the links of a wide chain. On the usual ones its blocks can be late, which docs/known-issues.md lists.
+func (t *Trial) RaiseLinks() {
 	const leastUp, leastDown = 200, 1000
 	for i := range t.Plan.Classes {
 		class := &t.Plan.Classes[i]
@@ -42,6 +40,11 @@ func (t *Trial) AddWideBlocks() {
 			n.UpMbit, n.DownMbit = max(n.UpMbit, leastUp), max(n.DownMbit, leastDown)
 		}
 	}
+}
+
+// AddWideBlocks gives up to three of a trial's blocks from an eighth of the largest size to all of it.
+func (t *Trial) AddWideBlocks() {
+	d := drawing{t, rand.New(plan.Source(t.Plan.Seed, "wide blocks"))}
 	for range 1 + d.IntN(3) {
 		chosen := d.slotAfter(d.between(0, storm))
 		slot := &t.Plan.Slots[slices.Index(t.Plan.Slots, chosen)]

@@ -15,8 +15,8 @@ const (
 	minGatheredVotes, maxGatheredVotes = 320, 480
 )
 
-// AddVotes has any share of a drawn trial's first nodes vote for as long as blocks flow. In half of the trials most
-// nodes read up to two groups. It draws from a stream of its own, so the trial's network, blocks and faults stay as they are.
+// AddVotes has any share of a drawn trial's first nodes vote for as long as blocks flow. It draws from a
+// stream of its own, so the trial's network, blocks and faults stay as they are.
 func (t *Trial) AddVotes(load Load) {
 	p := t.Plan
 	least, most := float64(minVotes), float64(maxVotes)
@@ -28,12 +28,16 @@ func (t *Trial) AddVotes(load Load) {
 	for _, i := range p.Initial() {
 		p.Nodes[i].Voter = p.Nodes[i].Voter || r.Float64() < share
 	}
-	if readers := rand.New(plan.Source(p.Seed, "fault readers")); readers.IntN(2) == 0 {
-		p.Votes.Groups = 4 << readers.IntN(4)
-		p.DrawReaders(readers, readers.Float64()/2, readers.IntN(3))
-	}
 	p.Votes.Phases = []plan.Phase{{From: -p.Warmup, Rate: rate}}
 	if quiet := storm + longestFault + calm; p.Duration > quiet+silence {
 		p.Votes.Phases = append(p.Votes.Phases, plan.Phase{From: quiet}, plan.Phase{From: quiet + silence, Rate: rate})
+	}
+}
+
+// AddReaders has most nodes read up to two groups of votes, in half of the trials. Without it every node reads all.
+func (t *Trial) AddReaders() {
+	if r := rand.New(plan.Source(t.Plan.Seed, "fault readers")); r.IntN(2) == 0 {
+		t.Plan.Votes.Groups = 4 << r.IntN(4)
+		t.Plan.DrawReaders(r, r.Float64()/2, r.IntN(3))
 	}
 }

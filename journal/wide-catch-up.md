@@ -143,7 +143,7 @@ over repairs under a mute third, the far joiners, three cases of `BenchmarkCatch
 
 | off | what moved | verdict |
 | --- | --- | --- |
-| A partial holder is not asked for gaps. A busy holder that answers promptly keeps its window. | Nothing beyond noise. | deleted |
+| A partial holder is not asked for gaps. A busy holder that answers promptly keeps its window. | Nothing beyond noise in those. | deleted, and [put back](sweeps-after-the-redesign.md#regressions) |
 | An answer behind a push does not time its peer. The least window relearns its round trip. | DSL with 5% loss: 69.5% of the link, from 72.1. | kept |
 | The pace runs a tenth ahead. Both rules that turn a push away for an earlier block. | A buffer of 20 ms: 74.6%, from 76.9. 99300677f is 2.3 s late. | kept |
 | The window's cut for loss, the rotation of extra sources, and patience with a node's own blocks. | With the first two rows also off, the slowest live block behind that buffer took 1.28 s, from 1.13. | kept, and not told apart |

@@ -26,7 +26,7 @@ func (f *Fetcher) overcommitted(now env.Time, k kind) bool {
 			due, overdue = due+coming, overdue+min(held, buffer/2, uplinkOf(s.peer)*owedTime.Seconds())
 		}
 	}
-	if overdue+min(due, f.pushed()) <= buffer {
+	if pushed, _ := f.pushed(); overdue+min(due, pushed) <= buffer {
 		return false
 	}
 	f.timer.Within(oldBurst / 2)
@@ -38,14 +38,15 @@ func (f *Fetcher) buffer() float64 {
 	return max(f.rate()*max(owedTime, f.link.trip/2).Seconds(), leastOwed)
 }
 
-// pushed returns the bytes that pushes have yet to bring.
-func (f *Fetcher) pushed() (bytes float64) {
+// pushed returns the bytes that pushes have yet to bring, and the most of one block.
+func (f *Fetcher) pushed() (all, widest float64) {
 	for _, t := range f.lanes[live].open {
 		if t.held > 0 && t.collecting() {
-			bytes += float64(t.lacking())
+			bytes := float64(t.lacking())
+			all, widest = all+bytes, max(widest, bytes)
 		}
 	}
-	return bytes
+	return all, widest
 }
 
 // awaited returns the bytes of the peer's answers that are yet to come: those that no queue has held up, and the others.

@@ -194,11 +194,14 @@ func (s *source) lost(now env.Time, missing, of int, least float64) {
 }
 
 // rest leaves a peer that has no upload to spare alone for a while, and reports whether it was not resting already.
-func (s *source) rest(now env.Time, live bool) bool {
+func (f *Fetcher) rest(s *source, now env.Time, live bool) bool {
 	if now < s.restUntil {
 		return false
 	}
-	if s.restUntil = now + peerRest; !live {
+	// One that is answering without a queue is short of budget and not of uplink. It still sends first copies at full speed.
+	// But a refused request takes its turn in the pace, which a full downlink cannot spare.
+	prompt := s.base != 0 && s.delay-s.base < queueTarget && now-s.served < lackFor
+	if s.restUntil = now + peerRest; !live && (!prompt || f.Rate() > f.rate()/2) {
 		s.window, s.growing = max(s.window/2, minWindow), false
 	}
 	return true

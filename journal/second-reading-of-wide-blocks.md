@@ -1,6 +1,6 @@
 # A second reading of the work on wide blocks and groups of votes
 
-A model that wrote none of it read the changes from `6a3d2fb8` to `4f6bce04`: each changed line of an existing test, the lists of test names, and the diffs of the checker,
+A model that wrote none of it read the changes from `6a3d2fb8` to `33a16fa2`: each changed line of an existing test, the lists of test names, and the diffs of the checker,
 the simulator, the schedules and the simulated disk. Later commits were not read. [The reading before](second-reading-of-replaced-tests.md) has the rule: a replacement must be as strict.
 
 ## Loosened, and now restored
@@ -28,8 +28,9 @@ We ran the 30 wide schedules on the usual links again. They break no promise but
 | `AWholePushStaysLeanWhileRelaysLagUnlessLinksAreFull` | One case has the opposite answer, by [a decision](overload.md). It is as exact as before. |
 | A spare wide body | It is kept for 20 s, not until a collection. The test demands that. |
 
-The other replacements are as strict or stricter. The deleted test of a peer without salts needs a peer that gets no session. Every other test that `docs/known-issues.md` names exists and has a mark,
-but for `VotersWithFullUplinksLoseNoVotesUnderHeavyLoss`, which was being mended. No existing scenario was changed.
+The other replacements are as strict or stricter. The deleted test of a peer without salts needs a peer that gets no session. Every other test that `docs/known-issues.md` names exists and has a mark.
+`VotersWithFullUplinksLoseNoVotesUnderHeavyLoss` failed for a time, and was not changed. Nor was any existing scenario.
+The testers' scripts that count delivered votes were fitted: each node gets a reader of all votes, since one without is sent none. Their limits are the same.
 
 ## The simulator
 

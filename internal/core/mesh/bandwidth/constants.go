@@ -22,8 +22,8 @@ const (
 	// block, and lower delays a fast node's.
 	initialUp, initialDown = 20 * wire.Mbit, 100 * wire.Mbit
 	// maxUnverified is how much of a configured rate is believed without proof. Few peers are fast
-	// enough to refute more.
-	maxUnverified = 4000 * wire.Mbit
+	// enough to refute more than refutable, so beyond that one is enough.
+	maxUnverified, refutable = 4000 * wire.Mbit, 1000 * wire.Mbit
 	// minRate keeps a node able to measure again.
 	minRate = 0.25 * wire.Mbit
 	// Of the latest window trains, two must agree to raise the estimate and all but one to lower it.

@@ -20,6 +20,7 @@ var unbounded = bounds{0, math.Inf(1)}
 type estimate struct {
 	rate  float64
 	limit float64 // the configured rate, or infinity
+	shown float64 // the highest lower bound of any train
 	// tested is the rate that the next train is made for: the estimate, or what the last train put in its place.
 	tested float64
 	span   time.Duration // of the next train, at that rate
@@ -76,6 +77,9 @@ func (e *estimate) bound(b bounds, via *peer.Peer) verdict {
 	most := secondHighest(e.latest, func(b bounds) float64 { return b.upper })
 	if least > e.rate || most*tolerance < e.rate {
 		e.rate = min(max(least, e.rate/maxStep, minRate), e.limit)
+	}
+	if e.shown = max(e.shown, b.lower); 2*e.shown < e.rate && b.upper*tolerance < e.rate {
+		e.rate = min(e.rate, max(e.shown, refutable))
 	}
 	contradicts := b.lower > e.rate*tolerance || b.upper*tolerance < e.rate
 	if e.tested = e.rate; contradicts {

@@ -17,6 +17,14 @@ var openSchedules = map[string]check.Kind{
 	// Several wiped nodes catch up at once under 9% loss, from one holder that is out of budget. Each stripe
 	// then takes several hops, and each hop a Seek, an Offer and two Pulls.
 	"50379f": check.Slow,
+	// Most nodes come back empty at once, and the few holders pass them 14 blocks.
+	"25000314fs": check.Slow,
+	// The only holder that is not mute has a slow and lossy uplink, which its newer pushes fill.
+	"17790fb": check.Slow,
+	// A downlink needs 5 s for a block, which first waits for two others.
+	"99300677f": check.Slow,
+	// Lost blocks are signed again in another header version, which gives them other lineages.
+	"42010fx": check.Wrong,
 	// A downlink is slower than the chain, and the first stripes of a greedy producer's pushes fill it before Done can stop them.
 	"92000053f": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
@@ -29,9 +37,9 @@ var openSchedules = map[string]check.Kind{
 	"59100688":  check.Slow,
 	"59101367":  check.Slow,
 	"59300037f": check.Slow,
+	"191003648": check.Slow,
 	// A key moves away from a node with a slow disk. The drafts left there wait until that node has saved all that the other signs.
 	"67287": check.Slow,
-	// A producer returns with a block that never left it, and is a node's only peer. So all peers have long held it.
 	// A relay pushes a draft's hints, and restarts on an old disk. The producer has lost power too, and streams the same bytes again.
 	"151500047s": check.Flood,
 }

@@ -58,7 +58,7 @@ func TestFreshSchedulesWithCausesOfTheirOwnKeepEveryPromise(t *testing.T) {
 
 // See journal/bugs/untraced-fresh-schedules.md.
 func TestUntracedSchedulesKeepEveryPromise(t *testing.T) {
-	for name, rule := range map[string]check.Rule{"191003648": check.ConfirmedLate} {
+	for name, rule := range map[string]check.Rule{"191200515v": check.VotesRefused} {
 		t.Run(name, func(t *testing.T) {
 			someFail(t, []string{name}, func(r check.Rule) bool { return r == rule }, func(t *testing.T, name string) []check.Violation {
 				return counted(run(t, named(name)[0].draw()))

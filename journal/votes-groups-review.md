@@ -56,3 +56,33 @@ Its contacts had agreed with its census while all were cut off. Their successors
 Recalling at every restart of a contact would have each voter of a large network recall all the time. So a voter recalls only the periods from before it met its eldest live holder.
 A narrow voter's polls had no periods. They now carry the forwarded ones, which also keeps a node that becomes narrow from dropping what it forwards. Both kinds tell of 200 of 200.
 It covers the latest 64 periods in which the voter cast.
+
+## Votes beyond a policer
+
+In `TestVotesThatOverflowAPolicedDownlinkMakeNoBlockLate` a downlink passes 400 packets a second, and the votes need 1,000. The standing guess was that the push ignores the node's claim.
+Counting what each peer sent it showed that the push keeps to it, with about 250 packets a second. Two other things came on top.
+The node fetched 50 to 260 a second, since it judged its room by the votes that came, which the policer kept low. And with its fast uplink it won a crew's lottery, and was handed up to 220 a second.
+
+| change | the slowest block of seeds 0 to 3, s | votes at that node, of 60,000 |
+| --- | --- | --- |
+| none | 30.7, 8.0, 8.9, 26.9 | 19,500 to 21,000 |
+| it fetches only if the votes in its peers' tallies fit | 17.1, 2.1, 1.5, 18.3 | 14,100 to 16,700 |
+| crews leave out a downlink that is too slow | 11.0, 8.0, 8.9, 25.6 | 19,400 to 20,300 |
+| **both** | 1.2, 2.1, 1.5, 2.1 | 13,200 to 15,100 |
+
+So such a node gets about a quarter of the votes, where it got a third. We chose the blocks: it has to be told of most votes as lost either way.
+
+## On real nodes
+
+A script ran 21 nodes in network namespaces, one of them behind two sentries. Seven voters cast about 130 votes a second in 8 groups, a quarter of the calls with `wait`.
+Nodes read all, some groups or nothing, and six opened and closed streams at random, with and without `window=true` and after pauses of up to 40 s. Faults were kills, pauses and partitions of 2 to 26 s.
+Each accepted vote that a stream was owed had to come, or to lie in the time of a `missed`. With no fault near, it had to come.
+
+| run | votes owed | of those, to windows | lost and told | lost, on a stream that ended within 45 s or of `977975b4` | silent |
+| --- | --- | --- | --- | --- | --- |
+| no faults, 130 s | 102,322 | 1,777 | 0 | 0 | 0 |
+| faults, 240 s | 161,749 | 6,359 | 1,902 | 554 | 0 |
+| faults, 420 s | 277,659 | 10,345 | 2,277 | 2,488 | 0 |
+| faults, 300 s, half of the nodes `977975b4` | 444,141 | 6,857 | 8,693 | 241 | 0 |
+
+No stream repeated a vote, carried one of another group, or was told of more than it lacked. No run had an `exact` count, so those were not tried. Without faults every window was whole within 1.5 s.

@@ -56,6 +56,6 @@ Five of the 12 runs have a block of over 10 s, as before, but two of the five ar
 
 Neither is traced, and no fix was tried.
 
-- Those late blocks took up to 42 s, and now take up to 32. `TestVotesThatOverflowAPolicedDownlinkMakeNoBlockLate` is expected to fail.
+- Those late blocks took up to 42 s, and now take up to 32. That was [mended later](../votes-groups-review.md#votes-beyond-a-policer).
 - In the simulator, the voter of 4,000 votes of 1 KB a second can refuse over a third of its casts for 10 s and more after another node's dip. With no dip it refuses none.
   The counters show many votes with no echo, and sent again. `TestAVoterRefusesNothingOnceAnotherNodesDownlinkHasRecovered` is expected to fail.

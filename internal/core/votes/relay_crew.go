@@ -84,7 +84,8 @@ func (cs *crews) present(t task) *crew {
 }
 
 func (cs *crews) fit(p *peer.Peer) bool {
-	return cs.benched.Get(p) <= cs.env.Now() && p.Usable(cs.env.Now()) && p.Score(cs.env.Now()) >= crewScore && p.Promptness() >= crewPromptness
+	return cs.benched.Get(p) <= cs.env.Now() && p.Usable(cs.env.Now()) && p.Score(cs.env.Now()) >= crewScore && p.Promptness() >= crewPromptness &&
+		cs.load.fitsDownlinkOf(p)
 }
 
 // pick returns a candidate to give some bytes of work to, from the crew if it can. It leaves out those that are slower

@@ -36,7 +36,6 @@ func TestAVoterRefusesNothingOnceAnotherNodesDownlinkHasRecovered(t *testing.T) 
 
 // The blocks need a ninth of the policer's rate, and the votes over twice that rate.
 func TestVotesThatOverflowAPolicedDownlinkMakeNoBlockLate(t *testing.T) {
-	knownbug.Expect(t, "was late")
 	for seed := range 12 {
 		l := newLAN(t, 5, seed, "votes.rate=1000", "votes.size=1000", "blocks.size=150000", "duration=60s")
 		slow := l.ownLink(l.other)

@@ -22,9 +22,11 @@ A congested node that has just asked for late votes now polls one peer every 200
 | `d4720439` | 4 to 23 | 398 | 12 | 1 |
 | serving old slots, and polling sooner unless the node's own votes are in arrears | 16 of 1 to 24 | 312 | 291 | 2 |
 | polling sooner in arrears too, and always for the owed slots | 1 to 24 | 33 | 9 | 0 |
+| all changes of this page, on fresh seeds | 101 to 132 | 42 | 18 | 1 |
 
 The third row was a wrong guess: at this loss some own vote nearly always lacks its ack, so the exception was the rule. It does show that serving old slots ends the first pattern by itself.
-What is left is a few votes at one node, which had their tries and lost them all. A trace must read only plain fields: asking `congested()` in a print moved the seed.
+What is left is a few votes at one or two nodes, and 18 at one that does not vote on seed 125. We did not trace it. One suspect is `seek`, which does nothing while links are jammed, so a loss from over 5 s before a jam is never owed.
+A trace must read only plain fields: asking `congested()` in a print moved the seed.
 
 ## No node was narrow on fast links
 

@@ -44,6 +44,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [assumptions](assumptions.md) | runs that need different answers and look the same, and a second reader's verdict on each |
 | [second-reading-of-replaced-tests](second-reading-of-replaced-tests.md) | whether each replaced test is as strict, and the bugs that were planted to find out |
 | [second-reading-of-wide-blocks](second-reading-of-wide-blocks.md) | the same for the work on wide blocks and groups of votes, and a review of the cipher, midstates, parity and pooled bodies |
+| [wide-blocks-on-real-processes](wide-blocks-on-real-processes.md) | a tester's runs of wide blocks, upgrades, faults and overload on real processes, and what they left out |
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
 | [crowds](crowds.md) | thousands of callers at a bootstrap node, and the pings after a mass failure |
 | [restart-of-a-machine](restart-of-a-machine.md) | the handshakes of 80 nodes that restart on eight cores |

@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -48,7 +49,7 @@ func runNode(index int, root string) error {
 		signers = append(signers, producerKey(i))
 	}
 	return daemon.Run(context.Background(), daemon.Config{
-		Pprof: true, Processors: daemon.Processors, Memory: daemon.Memory,
+		Pprof: true, Processors: min(runtime.GOMAXPROCS(0), daemon.Processors), Memory: daemon.Memory,
 		Node: larkcast.Config{
 			DataDir: filepath.Join(root, strconv.Itoa(index)), NetworkFile: filepath.Join(root, "network.toml"), Listen: address(index), NoPortMapping: true,
 			Signers: signers, Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),

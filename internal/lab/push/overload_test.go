@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -248,5 +249,54 @@ func TestSmallBlocksBeyondTheProcessorsReachTheCallerAndTheRestStayOnTime(t *tes
 	t.Logf("%v were delivered, in up to %v once accepted, and %d refused at once", delivered, worst, atOnce)
 	if atOnce == 0 || worst > 2*time.Second || 10*delivered[1] < 9*delivered[0] {
 		t.Fail()
+	}
+}
+
+// Each node has one processor, and the last has half the speed of the rest. See journal/behind.md.
+func TestANodeAtHalfTheSpeedOfTheRestKeepsUpWithSmallBlocks(t *testing.T) {
+	knownbug.Expect(t, "the slow node fell behind")
+	t.Parallel()
+	l := newLoad(t, "overload", "nodes=8", "duration=8s", "drain=1s", "blocks.size=2000", "blocks.interval=2ms", "blocks.producers=6", "blocks.skew=0")
+	l.Plan.Limits = network.DefaultLimits
+	l.Plan.Limits.BlocksPerSecond = 1000
+	l.Options.Machines = sim.Machines{Slowdown: 20, SlowEvery: 8}
+	l.run(t)
+	var saved [8]int
+	for _, c := range l.calls {
+		for node, at := range c.saved {
+			if 0 < at && at < l.Plan.Duration {
+				saved[node]++
+			}
+		}
+	}
+	if t.Log("the nodes saved", saved); saved[0] == 0 || 10*saved[7] < 9*saved[0] {
+		t.Error("the slow node fell behind")
+	}
+}
+
+func TestANetworkOfDisksWithSlowSyncsCarriesTwentyMegabytesASecond(t *testing.T) {
+	knownbug.Expect(t, "the network carried")
+	t.Parallel()
+	l := newLoad(t, "overload", "nodes=4", "duration=20s", "drain=15s", "blocks.size=1500000", "blocks.interval=60ms", "blocks.producers=1")
+	l.Plan.Limits = network.DefaultLimits
+	l.Plan.Limits.BlocksPerSecond, l.Plan.Limits.BlockBytesPerSecond = 1000, 1e9
+	l.Plan.Classes[0].UpMbit, l.Plan.Classes[0].DownMbit = 10_000, 10_000
+	for i := range l.Plan.Nodes {
+		l.Plan.Nodes[i].UpMbit, l.Plan.Nodes[i].DownMbit = 10_000, 10_000
+	}
+	l.Plan.Faults = []plan.Fault{{Kind: scenario.SlowDisk, Fsync: 400 * time.Millisecond, Nodes: []int{0, 1, 2, 3}}}
+	l.run(t)
+	const settled = 8 * time.Second
+	bytes := 0
+	for _, c := range l.calls {
+		if c.header == nil {
+			continue
+		}
+		if last := c.everywhere(t); settled <= last && last < l.Plan.Duration {
+			bytes += int(c.header.Size)
+		}
+	}
+	if rate := float64(bytes) / 1e6 / (l.Plan.Duration - settled).Seconds(); rate < 20 {
+		t.Errorf("the network carried %.1f MB a second", rate)
 	}
 }

@@ -158,6 +158,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [group-commit](group-commit.md) | saving the waiting drafts of a key with the same syncs |
 | [batch-size](batch-size.md) | how many bytes share a sync |
 | [overload](overload.md) | a window clocked by receipts, refusing early, and why small blocks topped out |
+| [behind](behind.md) | why a node that is short of processors stays behind: one job a turn, and gaps in every stream |
 | [publish-window](publish-window.md) | blocks that wait their turn, and making overload reach the caller |
 | [readers-take-turns](readers-take-turns.md) | keeping a thousand readers from starving their node |
 | [api-memory](api-memory.md) | bounding what all clients together can take |
@@ -262,6 +263,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `votes-groups-prototype`, and `votes-sampling-relays` on top of it | `977975b4` | [votes-groups](votes-groups.md) |
 | `overtime-under-lag` | `7df049c9` | [votes-restart](votes-restart.md) |
 | `fetch-late-only-under-load` | `06daaf5d` | [old-votes-after-a-partition](bugs/old-votes-after-a-partition.md) |
+| `workers-keep-pace`, `pushes-in-order` | `be87c88f` | [behind](behind.md) |
 | `claim-by-lag`, `wait-for-the-slowest` | `8283eae6` | [overload](overload.md) |
 | `catch-up-under-a-guard` | `cdfad283` | [catch-up-trips-a-known-guard](bugs/catch-up-trips-a-known-guard.md) |
 | `refute-a-jam` | `5b9430a5` | [jitter-and-a-partition-look-like-a-jam](bugs/jitter-and-a-partition-look-like-a-jam.md) |

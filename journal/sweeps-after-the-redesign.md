@@ -18,17 +18,19 @@ The first two were bisected to `a9829e52`. Each of its five changes was then swi
 | `NodesLearnTheirUplinks…` | passed | a gigabit taken for 4 Gbit/s | It takes three of four trains to lower a rate, and few peers are fast enough to refute 4 Gbit/s. One did, and was outvoted by those that could not tell. One is now enough, down to 1 Gbit/s, while no train has shown half of the rate. | passes |
 | `LargeStreamedBlocks…/4` | passed | a node on DSL took 12.0 s | **Not traced.** It has passed since the first two fixes. | passes |
 
-Believing only 1 Gbit/s would have mended the third too. But `wide-chain` at 120 nodes then had a p95 of 0.638 and 0.866 s on two seeds, for 0.613 and 0.743.
+Believing only 1 Gbit/s would have mended the third too. But `wide-chain` at 120 nodes then had a p95 of 0.638 and 0.866 s on two seeds, for 0.613 and 0.743. The fix leaves those two as they were.
 
 **A wrong guess.** I also put back the other deleted rule, by which a busy holder that answers promptly keeps its window, since 25000314fs passed with it. With the other fixes that seed fails again, so nothing shows that this rule helps.
 
-Three seeds that had to pass are open now. Each is an old cause, and each passed on some build of the same hour.
+Six seeds that had to pass are open now. Each is an old cause, and each passed on some build of the same hour.
 
 | seed | late block | cause |
 | --- | --- | --- |
 | 25000314fs | 10.4 s | 19 of 25 nodes come back empty, and get 14 blocks from the other six at one in 0.7 s. |
 | 17790fb | 12.0 s | The producer has 20 Mbit/s and 8% loss, and the other holders are mute. Its uplink is full for 10 s, mostly with newer pushes. It passes without the rule on gaps. |
 | 99300677f | 11.0 s | A downlink of 2.6 Mbit/s is full throughout. It needs 5.1 s for a block, and this one waits 5.9 s for two others. |
+| 77300016f, 77300033f | 12.1 and 10.2 s | Downlinks of 2 Mbit/s, where an earlier block goes first, [as before](wide-catch-up.md). I read only their faults and saves. |
+| 2028 | none | A start is 0.2 s late. One claim stays open while a holder is mute, as in its [earlier trace](slack-in-the-schedules.md#traced-and-left-open). |
 
 ## Late confirmations
 

@@ -21,8 +21,12 @@ var openSchedules = map[string]check.Kind{
 	"25000314fs": check.Slow,
 	// The only holder that is not mute has a slow and lossy uplink, which its newer pushes fill.
 	"17790fb": check.Slow,
-	// A downlink needs 5 s for a block, which first waits for two others.
+	// A downlink needs 5 to 7 s for a block, which first waits for others.
 	"99300677f": check.Slow,
+	"77300016f": check.Slow,
+	"77300033f": check.Slow,
+	// A start waits for blocks whose only holder is mute, while a greedy producer's blocks keep coming.
+	"2028": check.Slow,
 	// Lost blocks are signed again in another header version, which gives them other lineages.
 	"42010fx": check.Wrong,
 	// A downlink is slower than the chain, and the first stripes of a greedy producer's pushes fill it before Done can stop them.

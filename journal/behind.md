@@ -5,7 +5,7 @@ We took those for one fault. **They are two.** Models traced and measured both. 
 
 ## One job for each turn
 
-In the simulator the slow node's blocks were received in 5 ms and written in 8, and waited seconds to be rebuilt, which takes 0.25 ms.
+Among eight simulated nodes a block was received in 5 ms and written in 8, on average, and waited 0.9 s to be rebuilt. With the patch below it waits 8 ms.
 A worker gives way after each job, so that on one processor the owner does not wait for its whole queue. The owner then reads all that the socket holds.
 So a turn begins many blocks and ends one. The later the node, the longer its turns, and the fewer blocks it finishes: a receive livelock.
 
@@ -51,3 +51,5 @@ It is a sketch with a constant of its own, and no simulated test was run on it. 
   That fits both the moment and the number, 1. We read this in the code, and did not repeat the run.
 - **The starved machine among 10,000 nodes** did not cause the rise in `shred_of_unknown_block`, from 33,000 to 97,000. Its 80 nodes counted 222 of them, and 253 in the run before.
   They pulled 190 blocks, had 2,839 chunks that they no longer awaited, and got five times the duplicate votes. Why their blocks took 11 to 15 s is not traced.
+- **The restart of a slow machine** is not the first fault. Twelve seeds of `NodesThatShareASlowMachineAreInTimeAfterItsRestart` had 434 late arrivals without that patch and 441 with it, and 11 seeds fail either way.
+  In three of them a block is given up as unserved 20 times, which is where to look. With the patch, one node of the first seed was also ready without a block that a first answer had named. That is not traced.

@@ -263,7 +263,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `votes-groups-prototype`, and `votes-sampling-relays` on top of it | `977975b4` | [votes-groups](votes-groups.md) |
 | `overtime-under-lag` | `7df049c9` | [votes-restart](votes-restart.md) |
 | `fetch-late-only-under-load` | `06daaf5d` | [old-votes-after-a-partition](bugs/old-votes-after-a-partition.md) |
-| `workers-keep-pace`, `pushes-in-order` | `be87c88f` | [behind](behind.md) |
+| `pushes-in-order` | `be87c88f` | [behind](behind.md) |
 | `claim-by-lag`, `wait-for-the-slowest` | `8283eae6` | [overload](overload.md) |
 | `catch-up-under-a-guard` | `cdfad283` | [catch-up-trips-a-known-guard](bugs/catch-up-trips-a-known-guard.md) |
 | `refute-a-jam` | `5b9430a5` | [jitter-and-a-partition-look-like-a-jam](bugs/jitter-and-a-partition-look-like-a-jam.md) |

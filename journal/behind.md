@@ -1,7 +1,7 @@
 # Why a node that falls behind stays behind
 
 With 1,024 producers of small blocks, what reached every node fell from 2,000 a second to 29 and 290 in two real runs of three ([overload](overload.md#the-window)). A simulated node at half speed saved a quarter of what the others did.
-We took those for one fault. **They are two.** Models traced and measured both. Each has a patch, and neither came in time for the last full run of the tests.
+We took those for one fault. **They are two.** Models traced and measured both. The first is fixed.
 
 ## One job for each turn
 
@@ -9,7 +9,7 @@ Among eight simulated nodes a block was received in 5 ms and written in 8, on av
 A worker gives way after each job, so that on one processor the owner does not wait for its whole queue. The owner then reads all that the socket holds.
 So a turn begins many blocks and ends one. The later the node, the longer its turns, and the fewer blocks it finishes: a receive livelock.
 
-[The patch](alternatives/workers-keep-pace.patch) lets each worker go on for as long as the owner's last turn took. After a short turn it gives way after each job, as before.
+The patch lets each worker go on for as long as the owner's last turn took. After a short turn it gives way after each job, as before.
 
 | blocks a second, or saved | before | with the patch |
 | --- | --- | --- |

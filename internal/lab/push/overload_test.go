@@ -254,7 +254,6 @@ func TestSmallBlocksBeyondTheProcessorsReachTheCallerAndTheRestStayOnTime(t *tes
 
 // Each node has one processor, and the last has half the speed of the rest. See journal/behind.md.
 func TestANodeAtHalfTheSpeedOfTheRestKeepsUpWithSmallBlocks(t *testing.T) {
-	knownbug.Expect(t, "the slow node fell behind")
 	t.Parallel()
 	l := newLoad(t, "overload", "nodes=8", "duration=8s", "drain=1s", "blocks.size=2000", "blocks.interval=2ms", "blocks.producers=6", "blocks.skew=0")
 	l.Plan.Limits = network.DefaultLimits

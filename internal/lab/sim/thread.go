@@ -83,7 +83,8 @@ func (p *process) runMain(stretch float64) (took time.Duration) {
 	if !t.hasWork() {
 		p.turn()
 		t.done = 0
-		t.work = p.busy - h.now + p.runLanes()
+		t.work = p.busy - h.now
+		t.work += p.runLanes(t.work)
 	} else {
 		p.env.NoteRunning(h.now-p.started, h.wall())
 	}
@@ -102,17 +103,20 @@ func (p *process) runMain(stretch float64) (took time.Duration) {
 	return took
 }
 
-// runLanes ends a turn: each kind of job has a slice before the owner runs again. It returns their work.
-func (p *process) runLanes() (work time.Duration) {
+// runLanes ends a turn. Before the owner runs again, each kind of job has a slice, and begins further jobs for as long
+// as the turn took. It returns their work.
+func (p *process) runLanes(turn time.Duration) (work time.Duration) {
 	most := scale(goSlice, 1/p.host.machine.stretch())
 	for kind := range p.queued {
-		lane := &p.queued[kind]
-		if len(*lane) == 0 || env.Work(kind) == env.VerifyBackground {
-			continue
+		lane, worked := &p.queued[kind], time.Duration(0)
+		for len(*lane) > 0 && env.Work(kind) != env.VerifyBackground {
+			part, job := advance(lane, most)
+			p.finish(p.host.now, job) // an empty one only brings the next turn
+			if worked += part; job.Run == nil || worked >= turn {
+				break
+			}
 		}
-		part, job := advance(lane, most)
-		work += part
-		p.finish(p.host.now, job) // an empty one only brings the next turn
+		work += worked
 	}
 	return work
 }

@@ -5,6 +5,7 @@ All figures are simulated. A developer (a model) ran the suite and traced its fa
 ## What failed
 
 At `d4720439` the 1,800 small schedules passed, and so did 685 of the 686 variants. `-long`, on that commit for the push and on `88b1c4d6` for the faults, showed five failures.
+After the fixes below, the variants pass, and so do the small schedules but 2028.
 None lost data, and nothing panicked. **No fresh seeds were swept,** so the rate of 21 in 7,500 has not been measured again.
 
 ## Regressions

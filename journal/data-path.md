@@ -134,3 +134,15 @@ Seed 18 of `TestABlockKeepsItsMeanAsMostNodesRestart` failed once. Of 400 seeds 
 - `TestHeavyBlocksArriveWholeWhileNodesFail` runs the sender and the openers on four processors, while nodes go deaf, mute and restart. It passes with the race detector, and so did eight raced processes of the lab with blocks of 3 MB and a kill.
 - One run of the clients' record passed while its nodes were upgraded from `977975b4`.
 - **Not run:** a real network card, a link without GSO or GRO, AVX-512 in the relay's benchmark, and ARM. A thread that has worked under load keeps its short timer slack, which has no test.
+
+## Measured again
+
+At `b1ed9d1a`, three runs of 4 s in turn with `977975b4`, after one to warm up, on the same kind of machine. Ratios are of the medians.
+
+| block | MB/s: release | now | ratio | CPU against the release's: producer, relay, leaf |
+| --- | --- | --- | --- | --- |
+| 128 KB | 41, 44, 42 | 115, 135, 130 | 3.1 | 0.88, 0.59, 0.74 |
+| 1.5 MB | 100, 86, 93 | 303, 318, 292 | 3.3 | 0.87, 0.61, 0.51 |
+| 16 MiB | 97, 88, 102 | 303, 311, 299 | 3.1 | 0.92, 0.61, 0.53 |
+
+So the relay's CPU is at its aim of 0.6, on either side of it from one sitting to the next. A producer with header version 2 is not.

@@ -6,7 +6,16 @@ All figures are simulated. A developer (a model) ran the suite and traced its fa
 
 At `d4720439` the 1,800 small schedules passed, and so did 685 of the 686 variants. `-long`, on that commit for the push and on `88b1c4d6` for the faults, showed five failures.
 After the fixes below, the variants pass, and so do the small schedules but 2028.
-None lost data, and nothing panicked. **No fresh seeds were swept,** so the rate of 21 in 7,500 has not been measured again.
+None lost data, and nothing panicked.
+
+Fresh seeds were swept afterwards, at `b1ed9d1a`. None of their failures is traced, and none loses data.
+
+| schedules | fail | at `6a3d2fb8`, before the work on speed |
+| --- | --- | --- |
+| 3,000 small ones, from 270110000 | 1: a late confirmation (270110742) | not run |
+| 500 at full size, from 270120000 | 9: four late starts, three late blocks, a late confirmation and a relays' mean | 8, of which 7 are the same seeds |
+
+So the redesign has left these failures as they were. The two new ones are 270120099f, late by 0.016 s, and 270120464f, with a mean of 3.09 where 3 is allowed.
 
 ## Regressions
 

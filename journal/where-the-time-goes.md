@@ -108,3 +108,6 @@ The limit for the halves is counted as for whole blocks, from a direct transfer 
   One suspect is the tunnels: backbone nodes declare 10 Gbit/s, are now believed up to 4, and upload 5.5 block sizes in the mean, which is 1.6 Gbit/s of the tunnel's 2.2 even if it were spread evenly. The halves send as much and are fast, so that cannot be all.
   The other is the cold start: the producer took 0.21 s against 0.05 for half the bytes. Neither was isolated. The next run should put the halves first.
 - Writing into the page cache is still 11% of a wide node's profile, and faulting memory in beforehand another 4%. Growing the decoder's rooms was 3%, since it copied what nobody reads. That is mended.
+
+**The simulator flatters.** With the same seed and 125 nodes, at `b1ed9d1a`, it gives a p95 of 0.49 s for the halves and 0.75 s for whole blocks. The real runs took 1.4 and 2.5 times as long.
+Its means for the halves are 0.02 s at the producer, 0.06 until the first word, 0.26 receiving and 0.015 to rebuild and write. So every phase is shorter. It has no stolen time, no tunnels and no cold memory, and it prices coding with AVX-512.

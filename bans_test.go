@@ -1,11 +1,14 @@
 package larkcast_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -46,17 +49,97 @@ func TestABannedPeerStaysOutUntilItsBanEnds(t *testing.T) {
 func TestBansAreBounded(t *testing.T) {
 	t.Parallel()
 	nodetest.Virtual(t, func(t *testing.T) {
-		node, extra := nodetest.Running(t, 1)[0], larkcast.Key{31: 1}
+		node, extra := nodetest.New(t, 1).Members[0], larkcast.Key{31: 1}
+		earlier := map[larkcast.Key]time.Time{} // each ban takes two syncs
+		for i := 3; i < larkcast.MaxBans; i++ {
+			earlier[larkcast.Key{byte(i), byte(i >> 8)}] = time.Now().Add(time.Hour)
+		}
+		nodetest.Must(t, datadir.SaveBans(node.Config.DataDir, earlier))
+		node.Start()
 		wantError(t, node.Ban(node.Key(), time.Hour), larkcast.ErrInvalid)
 		wantError(t, node.Ban(extra, -1), larkcast.ErrInvalid)
 		wantError(t, node.Ban(extra, larkcast.MaxBanTime+1), larkcast.ErrInvalid)
-		for i := range larkcast.MaxBans {
-			nodetest.Must(t, node.Ban(larkcast.Key{byte(i), byte(i >> 8)}, time.Hour))
+		for i := range 3 {
+			nodetest.Must(t, node.Ban(larkcast.Key{byte(i)}, time.Hour))
 		}
 		wantError(t, node.Ban(extra, time.Hour), larkcast.ErrBusy)
 		nodetest.Must(t, node.Ban(larkcast.Key{1}, time.Millisecond))
 		nodetest.Until(t, "room", func() bool { return node.Ban(extra, time.Hour) == nil })
 		nodetest.Must(t, node.Ban(extra, 0))
 		nodetest.Must(t, node.Ban(larkcast.Key{1}, time.Hour))
+	})
+}
+
+func TestBansOutliveARestartAndStillEnd(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		members := nodetest.Running(t, 3)
+		node, banned := members[0], members[2].Key()
+		connected := func() bool {
+			peers, err := node.Peers()
+			must(t, err)
+			return slices.ContainsFunc(peers, func(p larkcast.Peer) bool { return p.Key == banned })
+		}
+		must(t, node.Ban(banned, 3*time.Minute))
+		must(t, node.Ban(larkcast.Key{1}, 30*time.Second))
+		must(t, node.Ban(larkcast.Key{2}, time.Hour))
+		must(t, node.Ban(larkcast.Key{2}, 0))
+		must(t, node.Close())
+		wantError(t, node.Ban(larkcast.Key{3}, time.Hour), larkcast.ErrClosed)
+		time.Sleep(time.Minute)
+
+		node.Start()
+		bans, err := node.Bans()
+		if err != nil || len(bans) != 1 || bans[0].Key != banned || bans[0].SecondsLeft > 120 || bans[0].SecondsLeft < 110 {
+			t.Fatalf("the bans are %v: %v", bans, err)
+		}
+		for range 100 {
+			if time.Sleep(time.Second); connected() {
+				t.Fatal("the banned peer has a session")
+			}
+		}
+		time.Sleep(20 * time.Second)
+		must(t, members[2].Close())
+		members[2].Start()
+		nodetest.Until(t, "a session", connected)
+	})
+}
+
+func TestADamagedFileOfBansLosesOnlyThose(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		node := nodetest.Running(t, 1)[0]
+		id, path := node.MustPublish([]byte("kept")), filepath.Join(node.Config.DataDir, datadir.BansFile)
+		must(t, node.Ban(larkcast.Key{1}, time.Hour))
+		must(t, node.Close())
+		text, err := os.ReadFile(path)
+		must(t, err)
+		text[len(text)/2] ^= 1
+		must(t, os.WriteFile(path, text, 0o600))
+
+		node.Start()
+		if bans, _ := node.Bans(); len(bans) != 0 || noteOn(t, node, "damaged_file", path) == "" {
+			t.Fatalf("the bans are %v, or no note names the file", bans)
+		}
+		_, err = node.Fetch(id)
+		must(t, err)
+		must(t, node.Ban(larkcast.Key{2}, time.Hour))
+		must(t, node.Close())
+		node.Start()
+		if bans, _ := node.Bans(); len(bans) != 1 || noteOn(t, node, "damaged_file", path) != "" {
+			t.Fatalf("the bans are %v, or the file is still damaged", bans)
+		}
+	})
+}
+
+func TestABanThatCannotBeSavedChangesNothing(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		node := nodetest.Running(t, 1)[0]
+		must(t, os.MkdirAll(filepath.Join(node.Config.DataDir, datadir.BansFile, "in the way"), 0o700))
+		err := node.Ban(larkcast.Key{1}, time.Hour)
+		if bans, _ := node.Bans(); err == nil || len(bans) != 0 {
+			t.Fatalf("the bans are %v: %v", bans, err)
+		}
 	})
 }

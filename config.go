@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/host/health"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/signer"
@@ -202,8 +203,8 @@ func (c Config) advertised() (netip.AddrPort, error) {
 	return addr, nil
 }
 
-// signers checks c.Signers.
-func (c Config) signers() ([]signer.Signer, error) {
+// signers checks c.Signers, and has those timed that may be slow.
+func (c Config) signers(calls *health.Calls) ([]signer.Signer, error) {
 	if len(c.Signers) > MaxSigners {
 		return nil, errorOf(ErrInvalid, "there are %d signers: give %d at most", len(c.Signers), MaxSigners)
 	}
@@ -212,6 +213,9 @@ func (c Config) signers() ([]signer.Signer, error) {
 		var err error
 		if signers[i], err = signer.New(private); err != nil {
 			return nil, errorOf(ErrInvalid, "signer %d: %w", i+1, err)
+		}
+		if signers[i].InMemory() == nil {
+			signers[i] = signers[i].Through(timedSigner{private, calls})
 		}
 		if guard, ok := private.(*Guard); ok {
 			private = guard.private

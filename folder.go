@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/bandwidth"
 	"github.com/larkcast/larkcast/internal/host/datadir"
@@ -20,6 +21,7 @@ type folder struct {
 	remembered    []netip.AddrPort
 	acquaintances []netip.AddrPort
 	rates         bandwidth.Memory
+	bans          map[Key]time.Time
 	peersLost     bool          // the peers file is damaged, and the store has no peers
 	damage        []health.Note // one for each file that the node goes on without
 }
@@ -39,6 +41,9 @@ func (n *Node) checkFolder() error {
 	}
 	if n.folder.acquaintances, err = datadir.Acquaintances(dir); err != nil {
 		n.noteDamage("%v. The node goes on without those addresses, and writes the file again.", err)
+	}
+	if n.folder.bans, err = datadir.Bans(dir, MaxBans); err != nil {
+		n.noteDamage("%v. None of its bans is in force. Set them again, which writes the file anew.", err)
 	}
 	n.folder.remembered, err = datadir.Peers(dir)
 	if errors.Is(err, datadir.ErrMissing) {

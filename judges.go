@@ -47,7 +47,8 @@ const (
 // returns one verdict for each, in order. It must be safe for concurrent use, and may call the node.
 //
 // Its context ends after 2 s. An error, or a wrong number of verdicts, means [NotYet] for the whole batch, and
-// gives the status the note judge_failing. Batches come in no order, and an item may come again.
+// gives the status the note judge_failing. Calls of over 100 ms give it slow_judge.
+// Batches come in no order, and an item may come again.
 type Judges struct {
 	// Blocks, if set, is the batch form of [Config.JudgeBlock].
 	Blocks func(context.Context, []Block) ([]Verdict, error)
@@ -99,6 +100,7 @@ func (n *Node) judgeBlocks() func(*block.Header) Verdict {
 func (n *Node) askAboutBlocks() func(*block.Header) Verdict {
 	if one := n.config.JudgeBlock; one != nil {
 		inline := verdicts.NewInline(func(h block.Header) Verdict {
+			defer n.calls.Ended(health.BlockJudge, time.Now())
 			if verdict := one(blockOf(&h, nil)); verdict <= NotYet {
 				return verdict
 			}
@@ -111,7 +113,7 @@ func (n *Node) askAboutBlocks() func(*block.Header) Verdict {
 		return nil
 	}
 	queue := newVerdicts(n, "blocks", verdicts.Config[block.Header, Block]{
-		Judge: n.config.Judges.Blocks, LongestPause: blockPause, Signer: func(h block.Header) ident.Key { return h.Producer },
+		Judge: timedJudge(&n.calls, health.BlockJudge, n.config.Judges.Blocks), LongestPause: blockPause, Signer: func(h block.Header) ident.Key { return h.Producer },
 		Answered: func() { _ = n.driver.Do(func() { n.core.Chain.VerdictsCame() }) }, // a closed node needs none
 	})
 	return func(h *block.Header) Verdict {
@@ -131,7 +133,10 @@ func (n *Node) judgeVotes() func([]*wire.Vote) []Verdict {
 		return copier.copy(n.ballots.domain, v)
 	}
 	if n.config.JudgeVote != nil || n.config.ValidateVote != nil {
-		return judge.Each(func(v *wire.Vote) Verdict { return n.config.judgeVote(copyOf(v)) })
+		return judge.Each(func(v *wire.Vote) Verdict {
+			defer n.calls.Ended(health.VoteJudge, time.Now())
+			return n.config.judgeVote(copyOf(v))
+		})
 	}
 	if n.config.Judges.Votes == nil {
 		return nil
@@ -141,7 +146,7 @@ func (n *Node) judgeVotes() func([]*wire.Vote) []Verdict {
 		id    ident.Hash
 	}
 	queue := newVerdicts(n, "votes", verdicts.Config[name, Vote]{
-		Judge: n.config.Judges.Votes, LongestPause: votePause, Signer: func(v name) ident.Key { return v.voter },
+		Judge: timedJudge(&n.calls, health.VoteJudge, n.config.Judges.Votes), LongestPause: votePause, Signer: func(v name) ident.Key { return v.voter },
 	})
 	return func(votes []*wire.Vote) []Verdict {
 		ids := make([]name, len(votes))

@@ -34,6 +34,8 @@ type Status struct {
 	// every block that another node published while this one was running, however it came.
 	BlockLatency Histogram  `json:"block_latency"`
 	LateBlocks   LateBlocks `json:"late_blocks"`
+	// Calls are those to the application, by callee: judge_blocks, judge_votes, judge_topics and signer.
+	Calls map[string]Calls `json:"calls"`
 
 	// Drops counts what was discarded, by cause, and Events everything else that the protocol counts.
 	// A name that is missing counts zero.
@@ -151,6 +153,14 @@ type LateBlocks struct {
 	ByCause map[string]uint64 `json:"by_cause"`
 	// NotLogged counts those that came too fast for each to have a line in the log.
 	NotLogged uint64 `json:"not_logged"`
+}
+
+// Calls counts the calls to one part of the application that have ended, and sums their times. Slow ones took over 100 ms.
+type Calls struct {
+	Count       uint64  `json:"count"`
+	Slow        uint64  `json:"slow"`
+	SumSeconds  float64 `json:"sum_seconds"`
+	SlowSeconds float64 `json:"slow_seconds"`
 }
 
 // Histogram is a distribution of times.

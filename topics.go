@@ -33,7 +33,7 @@ func (n *Node) Subscribe(topic string, c TopicConfig) (*Topic, error) {
 	if err := topics.CheckName(topic); err != nil {
 		return nil, explained{err, ErrInvalid}
 	}
-	t, err := n.topics.Subscribe(topic, c.Judge)
+	t, err := n.topics.Subscribe(topic, timedJudge(&n.calls, health.TopicJudge, c.Judge))
 	if errors.Is(err, ErrClosed) {
 		return nil, err
 	} else if err != nil {

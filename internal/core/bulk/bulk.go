@@ -87,6 +87,8 @@ type Config struct {
 	Pool listing.Pool
 	// Timed, if set, is called for each saved body that another node published while this one was running.
 	Timed func(latency.Timing)
+	// Saving, if set, is called for each body from another node before it is written. live says that Timed will follow.
+	Saving func(h *block.Header, age time.Duration, live bool)
 }
 
 // Mover is one node's side of the push and the pull.
@@ -96,11 +98,12 @@ type Mover struct {
 	// Window tells the owner when to hold its own bodies back.
 	Window *window.Window
 
-	env   *env.Env
-	suite suite.Suite
-	store *store.Store
-	timed func(latency.Timing)
-	owner Owner
+	env    *env.Env
+	suite  suite.Suite
+	store  *store.Store
+	timed  func(latency.Timing)
+	saving func(*block.Header, time.Duration, bool)
+	owner  Owner
 
 	strategy    spread.Strategy
 	fetcher     *fetch.Fetcher
@@ -113,7 +116,7 @@ type Mover struct {
 
 // New returns an idle Mover. Its owner is named with Service.
 func New(c Config) *Mover {
-	b := &Mover{Window: window.New(c.Env, c.Uplink, c.NeighbourLag), env: c.Env, suite: c.Suite, store: c.Store, timed: c.Timed, meter: latency.NewMeter(c.Env)}
+	b := &Mover{Window: window.New(c.Env, c.Uplink, c.NeighbourLag), env: c.Env, suite: c.Suite, store: c.Store, timed: c.Timed, saving: c.Saving, meter: latency.NewMeter(c.Env)}
 	b.held = heldPushes{env: c.Env, handle: b.push, byRef: map[block.Ref]*heldPush{}}
 	b.hints = hints.New(c.Env, c.Suite, b.stopHint)
 	b.fetcher = fetch.New(fetch.Config{

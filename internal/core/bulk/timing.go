@@ -29,13 +29,27 @@ func (b *Mover) Stamped(from *peer.Peer, ref block.Ref, stamp wire.Stamp, waited
 	}
 }
 
-// Time reports how long a body that has just been saved took, if it is live. limitedAt is when its producer was last refused.
-func (b *Mover) Time(t *Transfer, limitedAt env.Time) {
+// estimate returns when a body that has come was published.
+func (b *Mover) estimate(t *Transfer) latency.Estimate {
 	earliest := b.meter.Earliest(t.Header)
 	published := t.Trace.Estimate(earliest)
 	if published.Witnesses == 0 { // the age that came with the header is all there is
 		published.At = min(published.At, max(t.Published(), earliest))
 	}
+	return published
+}
+
+// Saving reports the age of a body that is about to be written.
+func (b *Mover) Saving(t *Transfer) {
+	if b.saving != nil {
+		published := b.estimate(t).At
+		b.saving(t.Header, b.env.Now()-published, b.meter.Live(published))
+	}
+}
+
+// Time reports how long a body that has just been saved took, if it is live. limitedAt is when its producer was last refused.
+func (b *Mover) Time(t *Transfer, limitedAt env.Time) {
+	published := b.estimate(t)
 	if !b.meter.Live(published.At) {
 		return
 	}

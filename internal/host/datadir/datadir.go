@@ -1,5 +1,5 @@
 // Package datadir keeps the small files of a node's data folder: its lock, key and API token, its
-// network's name, its members and the peers that it remembers. Each is readable by its owner only and
+// network's name, its members, its bans and the peers that it remembers. Each is readable by its owner only and
 // is replaced atomically. Damage to one is reported, with the remedy, and is never read as another value.
 package datadir
 
@@ -26,6 +26,7 @@ const (
 	AcquaintancesFile = "acquaintances"
 	PeersFile         = "peers"
 	AnswersFile       = "answers"
+	BansFile          = "bans"
 	MembersFile       = "members"
 	ListedFile        = "listed"
 	RatesFile         = "rates"

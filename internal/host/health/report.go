@@ -33,6 +33,7 @@ type Node struct {
 	// RefusedEdit is why the network file was last refused, or nil.
 	RefusedEdit error
 	Judges      []Judge
+	Calls       *Calls
 	// Unreached is a waiting stream's position that the node should have come to by now, or nil.
 	Unreached *store.Position
 	// HeldBack is blocks that a waiting stream has long held back, or nil.
@@ -66,6 +67,7 @@ type Report struct {
 	CaughtUp                uint64 // blocks fetched since the node fell behind
 	BlockLatency            Histogram
 	LateBlocks              LateBlocks
+	Calls                   map[string]CallCounts // by callee
 	Drops, Events           map[string]uint64
 	Notes                   []Note
 }
@@ -113,13 +115,14 @@ func (m *Monitor) Report() *Report {
 		class := wire.Class(i)
 		r.SentBytes[class.String()], r.QueuedBytes[class.String()] = sent, uint64(n.Core.Uplink.Backlog(class))
 	}
+	r.Calls = n.Calls.counts()
 	r.Drops, r.Events = n.counts(&r.Driver)
 	r.Notes = slices.Concat(
 		diagnose(r, m.earlier(), r.Chain.Why), limitNotes(n.Core.Chain.Limited(), r.Store.Laggards),
 		producerNotes(&r.Chain), n.PublishNotes(&r.Chain), peerNotes(&r.Overlay, n.Network.Name), n.upgradeNotes(), m.twinNotes(), n.retiredNotes(&r.Chain),
 		n.folderNotes(), roomNotes(n.Store.AwaitingRoom()), checkpointNotes(&r.Chain), n.positionNotes(r.Chain.Ready),
 	)
-	r.Notes = slices.Concat(r.Notes, judgeNotes(n.Judges), trustedNotes(r.Overlay.Trusted), hiddenTrustedNotes(&r.Overlay))
+	r.Notes = slices.Concat(r.Notes, judgeNotes(n.Judges), callNotes(r, m.earlier()), trustedNotes(r.Overlay.Trusted), hiddenTrustedNotes(&r.Overlay))
 	if n.RefusedEdit != nil {
 		r.Notes = append(r.Notes, Note{"network_file", fmt.Sprintf("The node keeps the last good network file: %v.", n.RefusedEdit)})
 	}

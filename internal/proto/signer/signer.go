@@ -43,6 +43,12 @@ func Of(private ed25519.PrivateKey) Signer {
 	return Signer{Key: ident.KeyOf(private), private: private}
 }
 
+// Through returns the signer with its calls going to a wrapper of its key.
+func (s Signer) Through(wrapper crypto.Signer) Signer {
+	s.private = wrapper
+	return s
+}
+
 // InMemory returns the private key, or nil if signing is a call that may wait or fail.
 func (s Signer) InMemory() ed25519.PrivateKey {
 	private, _ := s.private.(ed25519.PrivateKey)

@@ -78,6 +78,11 @@ func (w writer) health(s *larkcast.Status) {
 	}
 	w.gauge("ready", "1 once the node has checked its heads and caught up.", ready)
 	w.gauge("lag_seconds", "How long the node has lately had to wait for a processor.", s.LagSeconds)
+	for callee, calls := range s.Calls {
+		w.counter("calls_total", "Calls to the application's judges and signers that have ended.", calls.Count, "callee", callee)
+		w.counter("slow_calls_total", "Those of them that took over 100 ms.", calls.Slow, "callee", callee)
+		w.page.counter(prefix+"call_seconds_total", "The time that all of them took.", calls.SumSeconds, "callee", callee)
+	}
 	codes := map[string]bool{} // several notes can have one code
 	for _, note := range s.Notes {
 		codes[note.Code] = true

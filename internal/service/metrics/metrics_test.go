@@ -32,6 +32,7 @@ func scrape(t *testing.T) string {
 		Traffic:      larkcast.TrafficStatus{UpMbit: 8, SentBytes: map[string]uint64{"live": 5, "repair": 1}},
 		BlockLatency: larkcast.Histogram{Count: 3, SumSeconds: 4, BoundsSeconds: []float64{1, 2}, Within: []uint64{1, 2}},
 		LateBlocks:   larkcast.LateBlocks{ByCause: map[string]uint64{"disk": 2}, NotLogged: 1},
+		Calls:        map[string]larkcast.Calls{"signer": {Count: 2, Slow: 1, SumSeconds: 1.5}},
 		Drops:        map[string]uint64{"replay": 2, "vote_forged": 3, "log_line": 4},
 		Events:       map[string]uint64{"reroutes": 9, "fetched_bytes": 5},
 	}).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/metrics", nil))

@@ -34,6 +34,14 @@ func (ws *Wants) Awaited(ref block.Ref) (*bulk.Transfer, *latency.Trace) {
 	return nil, nil
 }
 
+// timeSaving has the age reported of a block that is about to be saved, unless it is passed or only repairs damage.
+func (ws *Wants) timeSaving(w *Want) {
+	repairs := w.Header.Seq <= w.Log.FellFrom && len(ws.node.Store.Versions(w.Log.Key, w.Header.Seq)) == 0
+	if !repairs && !w.passing {
+		ws.node.Bulk.Saving(&w.Transfer)
+	}
+}
+
 // timeSaved has a block timed that has just been saved, unless it only repairs damage.
 func (ws *Wants) timeSaved(w *Want) {
 	repaired := w.Header.Seq <= w.Log.FellFrom && len(ws.node.Store.Versions(w.Log.Key, w.Header.Seq)) == 1

@@ -102,6 +102,7 @@ func (ws *Wants) Complete(ref block.Ref, body []byte) bool {
 		ws.node.Env.Count("blocks_waiting_for_disk")
 		return false
 	}
+	ws.timeSaving(w)
 	ws.saver.save(w, body)
 	return true
 }

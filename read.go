@@ -15,22 +15,24 @@ const (
 	readPiece = 256 << 10
 )
 
-// hashing is the hash of a body that has been begun.
-type hashing struct {
-	body   []byte
+// readBody is a body whose hash has been begun. No caller can reach its bytes, so the hash stays theirs.
+type readBody struct {
+	bytes  []byte
 	hasher *shred.Hasher
 }
 
-// of returns the hasher if it is that of this very memory, and else nil.
-func (h hashing) of(body []byte) *shred.Hasher {
-	if len(body) == 0 || len(body) != len(h.body) || &body[0] != &h.body[0] {
-		return nil
+// opened returns the draft with the bytes that it has read as its Body, and their hasher. A Body that the caller has set takes their place.
+func (d Draft) opened() (Draft, *shred.Hasher) {
+	read := d.read
+	if d.read = (readBody{}); d.Body != nil || read.hasher == nil {
+		return d, nil
 	}
-	return h.hasher
+	d.Body, d.NoCopy = read.bytes, true
+	return d, read.hasher
 }
 
-// ReadDraft returns d with the next size bytes of r as its Body. It hashes them while they come, so a large block is
-// published sooner than one that was read first. The draft has [Draft.NoCopy] set: never change its bytes.
+// ReadDraft returns d with the next size bytes of r as its block. It hashes them while they come, so a large block is
+// published sooner than one that was read first. The draft keeps them to itself: its Body is nil, and setting that discards them.
 func (n *Node) ReadDraft(d Draft, r io.Reader, size int) (Draft, error) {
 	if err := checkSize("block", max(size, 0), MaxBlockSize); err != nil {
 		return Draft{}, err
@@ -54,6 +56,6 @@ func (n *Node) ReadDraft(d Draft, r io.Reader, size int) (Draft, error) {
 		}
 		arrived <- end
 	}
-	d.Body, d.NoCopy, d.hashing = body, true, hashing{body, hasher}
+	d.Body, d.read = nil, readBody{body, hasher}
 	return d, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"testing/synctest"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
@@ -37,5 +38,28 @@ func TestADraftThatIsReadHasItsOwnHashEvenIfItGetsAnotherBody(t *testing.T) {
 		if _, err := m[0].ReadDraft(larkcast.Draft{}, nil, larkcast.MaxBlockSize+1); !errors.Is(err, larkcast.ErrTooLarge) {
 			t.Errorf("a body that is too large gets %v", err)
 		}
+	})
+}
+
+func TestNoChangeToADraftThatIsReadGivesABlockAnotherHashThanItsBytes(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.Running(t, 3)
+		body := nodetest.Random(3 << 20)
+		d, err := m[0].ReadDraft(larkcast.Draft{}, bytes.NewReader(body), len(body))
+		must(t, err)
+		synctest.Wait() // all of it has been hashed
+		clear(d.Body)
+		_, err = m[0].PublishDraft(nodetest.Context(t), d)
+		must(t, err)
+		m[1].AwaitBlock(string(body))
+
+		w, err := m[0].Begin(nodetest.Context(t), d)
+		must(t, err)
+		_, err = io.WriteString(w, "more")
+		must(t, err)
+		_, err = w.Seal(nodetest.Context(t))
+		must(t, err)
+		m[1].AwaitBlock(string(body) + "more")
 	})
 }

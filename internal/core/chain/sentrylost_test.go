@@ -92,3 +92,39 @@ func TestABlockThatIsLostAfterItsSentrysCheckpointIsNamed(t *testing.T) {
 	w, validator, _ := loseAfterASentrysCheckpoint(t)
 	w.mendsBlock2(validator)
 }
+
+// The sentry's store bears its checkpoint out, and has nothing else. Only its peers can tell that they wait below it.
+func TestASentryThatHoldsOnlyItsCheckpointsBlockSkipsNoLostBlock(t *testing.T) {
+	t.Parallel()
+	for name, restart := range map[string]func(validator, sentry *node){
+		"the key has its disk": func(validator, _ *node) { validator.restart(nil) },
+		"it has a new one":     func(validator, _ *node) { validator.restart(memfs.New()) },
+		"and that checkpoint":  func(validator, sentry *node) { validator.restartAt(memfs.New(), sentry.checkpoint...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := sharedSentryWorld(t, 1, 0)
+			validator, sentry := w.nodes[0], w.nodes[1]
+			first, body := validator.publish(5000), w.body(100)
+			w.spread(first)
+			validator.kill()
+			third := w.sign(0, 3, w.sign(0, 2, first.Hash, w.body(100)).Hash, body)
+			sentry.push(third, body)
+			w.spread(third)
+			w.walled = w.parted
+			w.isolate(sentry.index)
+			sentry.disk.Flip("0000000000000001.seg", 3000)
+			if _, err := sentry.Store.Read(first); err == nil {
+				t.Fatal("the damage was not found")
+			}
+			w.run(2 * time.Second)
+			sentry.restartAt(sentry.disk, positionOf(third))
+			w.isolate()
+			w.ready(sentry)
+			if base := sentry.Store.Base(third.Producer); base > 2 {
+				t.Errorf("the sentry begins at %d, and its peers wait for block 2", base)
+			}
+			restart(validator, sentry)
+			w.mendsBlock2(validator)
+		})
+	}
+}

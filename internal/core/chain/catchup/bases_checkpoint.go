@@ -213,6 +213,15 @@ func (bs *Bases) couldConfirm(l *log.Log, holders []*peers.Claim) bool {
 	return replicas > 0 && (replicas >= bs.node.Network.Confirmations || bs.node.Table.BehindSentries())
 }
 
+// WeighProposals runs once the node is informed. Until then a header that it holds may not have been enough.
+func (bs *Bases) WeighProposals() {
+	for _, p := range bs.checkpoint.proposals {
+		if p.log != nil && bs.ProposalOf(p.log) != nil {
+			bs.logs.Refresh(p.log)
+		}
+	}
+}
+
 // WeighHeld is weigh for the headers that the node keeps.
 func (bs *Bases) WeighHeld(l *log.Log) {
 	o := bs.origins.Of(l)

@@ -256,6 +256,7 @@ func (tr *Tracker) reviewInformed() {
 		allTried := tr.node.Table.Joined() && tr.heads.Count((*peers.Row).Untried) == 0
 		if allTried || tr.heads.Count((*peers.Row).Vouches) >= log.Panel || tr.sync.LongAnswered() {
 			tr.sync.Advance(log.EnoughHeard)
+			tr.bases.WeighProposals()
 			tr.pursuer.ReviewClaims() // some questions have waited for this
 		}
 	}
@@ -293,6 +294,7 @@ func (tr *Tracker) endStart() {
 	tr.start, tr.suspected = nil, env.Never
 	if s.forced {
 		tr.sync.Advance(log.Forced)
+		tr.bases.WeighProposals()
 		tr.inTouch = env.Never // the operator knows of the silence
 	} else {
 		tr.sync.Advance(log.Ended)

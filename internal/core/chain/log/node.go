@@ -104,9 +104,7 @@ func (nd *Node) ListedKeys() (keys []ident.Key) {
 // Start begins the run. review is what ReviewWithin has called.
 func (nd *Node) Start(review func()) {
 	nd.ID, nd.Started, nd.awake = nd.Self.ID(), nd.Now(), nd.Now()
-	// The first start begins once the store is read, before any event. Until then no peer is waited for, so a checkpoint
-	// that the store bears out takes effect at once. See journal/chain-layers.md.
-	nd.Sync = Sync{env: nd.Env, phase: Ready}
+	nd.Sync = Sync{env: nd.Env, phase: Polling} // the first start begins once the store is read, before any event
 	nd.Pruned.At, nd.tracked = nd.Now(), map[ident.Key]bool{}
 	nd.reviewer = nd.Env.NewTimer(review)
 }

@@ -27,8 +27,6 @@ var openSchedules = map[string]check.Kind{
 	"77300033f": check.Slow,
 	// A start waits for blocks whose only holder is mute, while a greedy producer's blocks keep coming.
 	"2028": check.Slow,
-	// Lost blocks are signed again in another header version, which gives them other lineages.
-	"42010fx": check.Wrong,
 	// A downlink is slower than the chain, and the first stripes of a greedy producer's pushes fill it before Done can stop them.
 	"92000053f": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.

@@ -38,16 +38,17 @@ func (b *verdict) owed() bool { return !b.taken && !b.hidden }
 
 // view is an outline of a node's blocks from some number on, judged against a tree.
 type view struct {
-	first  uint64
-	salt   Salt      // the tree's
-	blocks []verdict // by number, then by hash, then the accepted first
-	parted bool      // some branch differs from these blocks
-	waited bool      // the summary covers doubtful blocks
+	history History
+	first   uint64
+	salt    Salt      // the tree's
+	blocks  []verdict // by number, then by hash, then the accepted first
+	parted  bool      // some branch differs from these blocks
+	waited  bool      // the summary covers doubtful blocks
 }
 
 func (t *tree) newView(history History, first, last uint64, near ...uint64) *view {
 	held := history.Outline(first, last, near)
-	v := &view{first: first, salt: t.salt, blocks: make([]verdict, len(held))}
+	v := &view{history: history, first: first, salt: t.salt, blocks: make([]verdict, len(held))}
 	for i, b := range held {
 		v.blocks[i].Block = b
 	}
@@ -339,7 +340,7 @@ func (v *view) infer(at name) *block.Header {
 
 // bridge returns the next held anchor of a branch below a block that the node lacks, or else the number below the
 // branch. The blocks in between are unproven. A header that contradicts the branch casts doubt on its descendants, and on
-// those below it. That ends at an anchor which the node cannot check yet, or a node that catches up would repeat its whole history.
+// those below it, unless only its version differs. That ends at an anchor which the node cannot check yet, or a node that catches up would repeat its whole history.
 func (v *view) bridge(b *branch, lacking name) anchor {
 	var partedTo uint64  // the highest number that such a header can have
 	var unchecked uint64 // the highest anchor below all such headers
@@ -360,6 +361,9 @@ func (v *view) bridge(b *branch, lacking name) anchor {
 		} else {
 			unchecked = max(unchecked, a.seq)
 		}
+	}
+	if partedTo > 1 && v.retrace(b, next, lacking) == partedTo-1 {
+		partedTo = 0
 	}
 	last := lacking.seq
 	if lacking.hasHash() {

@@ -1,0 +1,92 @@
+package stream_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/store"
+	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+// switching returns n blocks that begin in version 2, and change their version at each of some numbers.
+// The block with the number odd, if any, has other bytes.
+func switching(n, odd uint64, switches ...uint64) (items []store.Item) {
+	v3 := false
+	for seq := uint64(1); seq <= n; seq++ {
+		item := st.Block(st.Alice, 1, ident.Hash{}, fmt.Append(nil, seq, seq == odd))
+		if v3 = v3 != slices.Contains(switches, seq); v3 {
+			item.Header.Version = block.V3
+		}
+		if seq > 1 {
+			linkTo(item.Header, items[seq-2].Header)
+		}
+		items = append(items, item)
+	}
+	return items
+}
+
+func saltingStore(t *testing.T, salts bool, items []store.Item) *store.Store {
+	s := storeWith(t, items...)
+	s.SaltPositions(salts)
+	return s
+}
+
+func TestBytesThatAreSignedAgainInAnotherHeaderVersionAreNoFork(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		taken, lostFrom uint64
+		before, after   []uint64
+	}{
+		"lost before the switch":         {70, 40, nil, []uint64{40}},
+		"lost across it":                 {70, 40, []uint64{55}, []uint64{40}},
+		"lost from the first":            {70, 1, []uint64{21}, []uint64{1}},
+		"the switch is turned off":       {70, 40, []uint64{10}, []uint64{10, 40}},
+		"it was turned on, off and on":   {70, 35, []uint64{37, 41, 44}, []uint64{35}},
+		"it moves while they are signed": {70, 40, []uint64{45}, []uint64{40, 50, 60}},
+		"an hour of blocks":              {1300, 100, []uint64{300}, []uint64{100}},
+	} {
+		for _, salts := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", salts ", salts), func(t *testing.T) {
+				r := readerOf(t, nil)
+				r.drain(stream.Follow(saltingStore(t, salts, switching(c.taken, 0, c.before...)), nil))
+				again := switching(c.taken+20, 0, c.after...)
+				s := saltingStore(t, true, again[:c.lostFrom-1])
+				for held, step := c.lostFrom-1, 1+c.taken*c.taken/20000; held < c.taken+20; held += step {
+					st.Save(t, s, 0, again[held:min(held+step, c.taken+20)]...)
+					f := stream.Follow(s, r.place())
+					for e, ok := f.Next(); ok; e, ok = f.Next() {
+						if e.Kind != stream.Block {
+							t.Fatalf("with %d blocks held, the stream has a %v of %d", held+step, e.Kind, e.Seq)
+						}
+						r.take(e)
+					}
+				}
+				r.resume(saltingStore(t, true, again[c.taken-5:])) // the first of them have expired
+				if len(r.got) != len(again) || r.repeats > 0 {
+					t.Errorf("the reader has %d of %d blocks, and %d repeats", len(r.got), len(again), r.repeats)
+				}
+			})
+		}
+	}
+}
+
+func TestOtherBytesAmongThoseThatAreSignedAgainInAnotherHeaderVersionCome(t *testing.T) {
+	t.Parallel()
+	for odd := uint64(30); odd <= 70; odd++ {
+		for _, held := range []uint64{odd, 70, 75} {
+			r := readerOf(t, nil)
+			r.drain(stream.Follow(saltingStore(t, true, switching(70, 0, 55)), nil))
+			again := switching(75, odd, 30)
+			s := saltingStore(t, true, again[:held])
+			r.resume(s)
+			st.Save(t, s, 0, again[held:]...)
+			if r.resume(s); !r.got[st.After(again[odd-1])] {
+				t.Errorf("the other block %d never comes from a node that first holds %d", odd, held)
+			}
+		}
+	}
+}

@@ -69,6 +69,9 @@ func (c *checker) checkArrival(v *version, n *node, reach spans) (missed bool) {
 	var excuse Excuse
 	for _, wait := range lags.and(n.accepts(v.producer)) {
 		never := wait.to == end && !v.held[n.Index].contains(end+c.record.Tolerance)
+		if wait.length() > max(deadline/2, c.result.LongestWait) && !c.busy(v, n, wait) && !c.atTheLimit(v, n, wait) {
+			c.result.LongestWait = wait.length()
+		}
 		switch {
 		case wait.length() <= deadline+c.record.Tolerance && (!never || wait.length() < settling && wait.from > v.at):
 		case c.busy(v, n, wait):

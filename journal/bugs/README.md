@@ -859,3 +859,4 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Fifteen of 7,500 fresh schedules are late, refuse casts or upload too much (open)](the-last-fresh-schedules.md)
 - [A test of the UDP socket sent to an address that was not yet up](udp-test-sends-before-its-address-is-up.md)
 - [21 of 7,500 fresh schedules fail, and are not traced (open)](untraced-fresh-schedules.md)
+- [The downlink's rate became NaN, and the node pulled nothing](a-rate-that-is-no-number.md)

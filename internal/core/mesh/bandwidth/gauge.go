@@ -139,7 +139,9 @@ func (g *gauge) add(s sample) bool {
 		*o = overrun{}
 	}
 	needed := leastLost * max(1, g.chance/furtherLoss) // more chance also strays further from its mean
-	return s.lost > 0 && excess >= needed && o.delivered >= leastCame*fullDatagram && (o.span >= briefTime || !g.limits(s.at))
+	// Datagrams that came in one read have one time, and show no rate.
+	lasted := o.span >= briefTime || o.span > 0 && !g.limits(s.at)
+	return s.lost > 0 && excess >= needed && o.delivered >= leastCame*fullDatagram && lasted
 }
 
 // tolerated returns the share that may be lost without a bottleneck.

@@ -3,6 +3,7 @@ package bandwidth
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -346,5 +347,25 @@ func TestReorderingDoesNotLimitTheDownlink(t *testing.T) {
 			}
 		}
 		r.run(time.Second)
+	}
+}
+
+// A rate that is no number would stop every pull.
+func TestNoLossMakesTheAllowedRateAnythingButPositive(t *testing.T) {
+	for seed := range uint64(200) {
+		var g gauge
+		random, now := rand.New(rand.NewPCG(seed, 0)), time.Second
+		for range 2000 {
+			if random.IntN(1+int(seed%40)) == 0 { // else it comes with the one before
+				now += time.Duration(random.ExpFloat64() * float64(ms) * float64(1+seed%7*50))
+			}
+			lost := random.IntN(2) * random.IntN(20)
+			if g.add(sample{g.offer(now, (1+lost)*fullDatagram, min(100*wire.Mbit, g.allowed(now))), 1 + lost, lost}) && !g.putDownToChance(now) {
+				g.cut(now)
+			}
+			if rate := g.allowed(now); !(rate > 0) || g.limits(now) && math.IsInf(g.found, 1) {
+				t.Fatalf("seed %d: %v is allowed by %+v", seed, rate, g)
+			}
+		}
 	}
 }

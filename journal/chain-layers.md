@@ -82,5 +82,7 @@ a removed key's last awaited number is noted after all logs are classified. No h
   A sentry relies on that: in `Polling`, one that restarts with a checkpoint which its own store bears out was still "looking for that block's header" after it was ready.
   So it begins in `Ready`, which no event sees. The price is as before: a sentry whose store has only the checkpoint's block, with a lost one below, skips that
   without asking peers. In the one such case that was tried, the key's node still named the lost block and replaced it.
+  **That guess was right after all.** A later test showed the skip: the sentry began at 4 while its peers waited for 2. The key still named the loss, with its disk, without it and with the same checkpoint, so nothing was lost.
+  The node now begins in `Polling`. What had been missing was to weigh the held headers again once it is informed, or forced.
 - **The plain fingerprints serve only peers older than `977975b4`.** That release hashes them into its salted sums, and so does the rule that 48 versions
   end a branch. Without them the two releases' digests would differ for good. Only the check for a peer that knows no salts could go.

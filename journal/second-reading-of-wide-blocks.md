@@ -61,3 +61,4 @@ Nothing else was found. This is a reading by a model with the existing tests, an
 | Staged and pooled bodies | Only bytes that fit the root are written ahead. Each job holds its assembly, a stage ends before the last release, and memory returns only once the sender has sealed what points into it. |
 
 One sharp edge stays. `ReadDraft` hashes a body as it reads it, so a caller that changes the bytes before it publishes gets a header with the old hash. The method's comment forbids that, and nothing checks it.
+A test later showed the harm: the block was saved, and no node could confirm it. A checksum would have read 32 MiB once more before each signature. So the draft now keeps the bytes to itself, which costs nothing.

@@ -70,6 +70,18 @@ Nothing is lost or unmarked. The checker allows those repeats, since it counts t
 Taking the version of the neighbours would not help, since in 42010fx it changed inside the run. A short lineage that leaves out the parent's tail would be the same in both versions.
 But it lowers the work for a collision from 2^96 to about 2^64, and salted anchors use the long one. Neither was built.
 
+**Fixed later, at the reader.** "As far as any node can tell" was wrong: the node holds the bodies' hashes, so it can work out the lineages that they would have had in each sequence of versions (`position/retrace.go`).
+
+| step | `BytesThatAreSignedAgainInAnotherHeaderVersionAreNoFork`, 14 cases |
+| --- | --- |
+| before | 14 have a conflict |
+| Bodies that give the anchors count as taken. | 2 have: the old branch's anchors thin out as the reader goes on, until three switches fall between two |
+| The branch also gets the new names, once they reach its end. | none, and both seeds pass |
+
+Trying *n* sequences against 4 bytes makes a false fit *n* times as likely, and that would hide a block. So a fit only suspends the contradiction, and proves nothing until the next name fits too.
+The search is exponential in the switches, and is cut at about 2^18 hashes between two anchors. It runs only where version 3 is in use, and a name is contradicted.
+400 random trees of each shape with version 3 still miss no block. With a hole among the blocks that were signed again, the marked repeats can still come.
+
 ## A greedy producer's burst: the cause, and a fix that is not in
 
 This is the commonest failure at full size: a start waits for blocks of a producer on 20 Mbit/s that has signed far more than it can send. Of 20 such seeds from earlier sweeps, 16 still fail, and earlier traces put 14 of those down to such a backlog. I read five of them again.

@@ -1,6 +1,6 @@
 # A joiner that still lists a sealed key takes the thief's blocks
 
-**Fixed, but for two cases.** **Found by** an independent tester (a model), on real processes.
+**Fixed, unless no honest node is in reach.** **Found by** an independent tester (a model), on real processes.
 
 ## How it showed
 
@@ -31,14 +31,32 @@ Refusing headers, as the attempt did, would have needed a rule for each of those
 
 The cost: with most trusted nodes out of reach, a node that starts, wakes or was cut off saves and confirms nothing for 5 s. During the hold it still relays the thief's pushes, and shows them to its judge.
 
+## With the trusted nodes silent
+
+The hold ends after 5 s, since the node cannot tell silence from their being down, when promise 2 wants the blocks saved. That was taken for a pair of runs that look the same. But the honest peers know of the seal.
+
+| option | outcome |
+| --- | --- |
+| Wait for ever | Not built. No node could join while they are down. |
+| Believe most peers, whose heads say that the key is closed | Not built. In the test the thieves are three of the five that answer. |
+| Believe any peer that says so | Not built. With the roles swapped, one liar keeps an honest key's blocks from the node. |
+| Drop the blocks once the seal is known | Not built. Readers have had them. |
+| **Peers pass on the trusted nodes' signed answers** | One honest peer is enough, and nobody can invent one. The trusted nodes sign nothing new. |
+
+An answer's salt is another node's, so it proves no time. That is the price: a hostile peer can replay a seal that was withdrawn, to a node that starts while most trusted nodes are silent.
+The node then refuses that key's blocks, with a note, and fetches them when those are back. So quotes count only when the hold ends, only for the nodes that were not heard, and not against a later revision.
+
+Simulated, among twelve nodes: with quotes switched off the forged block is saved on a new disk, on an old one and after a pause, and with them in none.
+Forged quotes, those of two nodes, and old ones beside three live answers seal nothing (`TestQuotesSealNoKeyAgainstTheTrustedNodes`).
+
 ## What remains
 
-- Too few trusted nodes answer within the 5 s. The node cannot tell that from their being down, when promise 2 wants the blocks saved.
-- The seal names no end. The node's latest header then stands for one, and a thief's Record sets that without a block. A probe showed it after the fix; with a named end the same Record gains nothing.
-  By reading, a header that moves the base can do the same. To put Records off during the hold was not tried: they are what keeps a producer with a lost disk from using a number twice.
+- The trusted nodes are silent, and none of the up to 32 peers that the start asks has their quotes: all are the thief's, or have restarted since. Quotes are not stored.
+
+A seal that names no end was open to a thief's Record, which set the latest header without a block. Such headers now wait for the hold too: `TestAThiefsRecordGivesAJoinerNoEndForASealWithoutOne`.
 
 ## Tests
 
 `TestAJoinerThatStillListsASealedKeyTakesNoForgedBlock` and `TestAStartSavesNoBlockOfASealedKeyThatItStillLists` (fetched and pushed; new disk, old disk and pause) fail without the hold.
 `TestAStartWithNoQuorumGetsBlocksThoughNoTrustedNodeAnswers` has its bound.
-`TestAJoinerThatHearsNoTrustedNodeTakesNoForgedBlock` and `TestAThiefsRecordGivesAJoinerNoEndForASealWithoutOne` are expected to fail.
+`TestAJoinerThatHearsNoTrustedNodeTakesNoForgedBlock` fails without quotes. `TestAJoinerThatHearsOnlyThievesTakesNoForgedBlock` is expected to fail.

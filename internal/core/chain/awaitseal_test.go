@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -31,13 +32,16 @@ func (a *agreeing) sealAndMute() (unmute func()) {
 	}
 }
 
+// returns is the ways in which a node comes to a start.
+var returns = map[string]struct{ stop, resume func(*node) }{
+	"new disk": {(*node).kill, func(n *node) { n.restart(memfs.New()) }},
+	"old disk": {(*node).kill, func(n *node) { n.restart(nil) }},
+	"pause":    {func(n *node) { n.pause(true) }, func(n *node) { n.pause(false) }},
+}
+
 func TestAStartSavesNoBlockOfASealedKeyThatItStillLists(t *testing.T) {
 	t.Parallel()
-	for name, how := range map[string]struct{ stop, resume func(*node) }{
-		"new disk": {(*node).kill, func(n *node) { n.restart(memfs.New()) }},
-		"old disk": {(*node).kill, func(n *node) { n.restart(nil) }},
-		"pause":    {func(n *node) { n.pause(true) }, func(n *node) { n.pause(false) }},
-	} {
+	for name, how := range returns {
 		t.Run(name, func(t *testing.T) {
 			a := newAgreeing(t)
 			how.stop(a.plain)
@@ -81,18 +85,106 @@ func TestAStartWithNoQuorumGetsBlocksThoughNoTrustedNodeAnswers(t *testing.T) {
 	}
 }
 
+// The thieves are most of the peers that it hears.
 func TestAJoinerThatHearsNoTrustedNodeTakesNoForgedBlock(t *testing.T) {
+	t.Parallel()
+	for name, how := range returns {
+		t.Run(name, func(t *testing.T) {
+			a := newAgreeing(t)
+			how.stop(a.plain)
+			honest := a.nodes[1].publish(100)
+			unmute := a.sealAndMute()
+			forged := a.extend(a.history[2], 1, a.thieves)[0]
+			a.seed = a.thieves[1]
+			how.resume(a.plain)
+			if a.run(time.Minute); !a.plain.holds(honest) || !a.plain.holds(a.history...) {
+				t.Error("it lacks true blocks while the trusted nodes are silent")
+			}
+			unmute()
+			if a.ready(a.plain); a.plain.holds(forged) {
+				t.Error("the joiner has taken a forged block")
+			}
+		})
+	}
+}
+
+func TestAJoinerThatHearsOnlyThievesTakesNoForgedBlock(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "has taken a forged block")
 	a := newAgreeing(t)
-	unmute := a.sealAndMute()
+	a.sealAndMute()
 	forged := a.extend(a.history[2], 1, a.thieves)[0]
+	a.nodes[1].kill()
+	a.hidden.sentry.kill()
 	a.seed = a.thieves[1]
 	a.plain.restart(memfs.New())
-	a.run(2 * log.AnswerWait)
-	unmute()
-	if a.ready(a.plain); a.plain.holds(forged) {
+	if a.run(time.Minute); a.plain.holds(forged) {
 		t.Error("the joiner has taken a forged block")
+	}
+}
+
+// quotesOf returns what a node sends when it is asked for quotes.
+func (a *agreeing) quotesOf(n *node) (quotes []*wire.Quote) {
+	n.alter = func(m wire.Message) wire.Message {
+		if q, ok := m.(*wire.Quote); ok {
+			quotes = append(quotes, q)
+		}
+		return m
+	}
+	n.receive(a.thieves[1], &wire.AskQuotes{})
+	a.run(time.Second)
+	n.alter = nil
+	return quotes
+}
+
+func TestQuotesSealNoKeyAgainstTheTrustedNodes(t *testing.T) {
+	t.Parallel()
+	forge := func(quotes []*wire.Quote) (forged []*wire.Quote) {
+		for _, q := range quotes {
+			forged = append(forged, new(*q))
+			forged[len(forged)-1].Sig[0]++
+		}
+		return forged
+	}
+	for name, c := range map[string]struct {
+		shown func([]*wire.Quote) []*wire.Quote
+		down  int  // trusted nodes, at the start
+		waits bool // until they are back
+	}{
+		"forged ones":             {forge, 5, false},
+		"those of two":            {func(all []*wire.Quote) []*wire.Quote { return all[:2] }, 5, false},
+		"old ones, beside three":  {slices.Clone[[]*wire.Quote], 2, false},
+		"old ones, with all down": {slices.Clone[[]*wire.Quote], 5, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newAgreeing(t)
+			a.give(a.trusted, a.seal())
+			a.run(20 * time.Second)
+			old := a.quotesOf(a.nodes[1])
+			a.give(a.trusted, network.Members{Producers: a.listed.Producers})
+			if a.run(time.Minute); len(old) != len(a.trusted) || len(a.quotesOf(a.nodes[1])) > 0 {
+				t.Fatalf("a node had %d quotes of the seal, or keeps some though it is withdrawn", len(old))
+			}
+			next := a.nodes[0].publish(100)
+			for _, n := range a.trusted[:c.down] {
+				n.alter = func(wire.Message) wire.Message { return nil }
+			}
+			a.seed = a.nodes[1]
+			a.plain.restart(memfs.New())
+			for range 20 {
+				for _, q := range c.shown(old) {
+					a.plain.receive(a.thieves[1], q)
+				}
+				a.run(time.Second)
+			}
+			if a.plain.holds(next) == c.waits {
+				t.Errorf("it has the key's next block: %v", !c.waits)
+			}
+			for _, n := range a.trusted {
+				n.alter = nil
+			}
+			a.until(2*time.Minute, "it has that block once they are back", func() bool { return a.plain.holds(next) })
+		})
 	}
 }
 

@@ -38,6 +38,10 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 		c.node.Bulk.Stamped(from, m.Block, m.Stamp, waited)
 	case *wire.AskWord, *wire.Word:
 		c.node.Trust.Handle(from, m)
+	case *wire.AskQuotes:
+		c.catchup.Agreement.OnAskQuotes(from)
+	case *wire.Quote:
+		c.catchup.Agreement.OnQuote(from, m)
 	case *wire.Describe:
 		c.catchup.Server.OnDescribe(from, m)
 	case *wire.Digest:

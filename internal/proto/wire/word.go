@@ -7,15 +7,19 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
-// The messages that get a trusted node's signed answer, directly or through a sentry.
+// The messages that get a trusted node's signed answer, directly, through a sentry, or from a peer that has kept it.
 const (
 	TypeAskWord Type = Type(FamilyTrust)<<4 + 1 + iota
 	TypeWord
+	TypeAskQuotes
+	TypeQuote
 )
 
 func init() {
 	register[AskWord]()
 	register[Word]()
+	register[AskQuotes]()
+	register[Quote]()
 }
 
 // WordKind says what a question is about, and so how its query and the answer's payload are coded.
@@ -48,6 +52,16 @@ type Word struct {
 	Sig     block.Signature
 }
 
+// AskQuotes asks for the answers in which trusted nodes have sealed a key.
+type AskQuotes struct{}
+
+// Quote is one of those, with the question that it answered.
+type Quote struct {
+	Question AskWord
+	Payload  []byte
+	Sig      block.Signature
+}
+
 const wordDomain = "larkcast word v1\x00"
 
 // Signed returns what the signature of an answer with a payload covers.
@@ -63,6 +77,20 @@ func (*AskWord) Type() Type { return TypeAskWord }
 
 // Type implements Message.
 func (*Word) Type() Type { return TypeWord }
+
+// Type implements Message.
+func (*AskQuotes) Type() Type { return TypeAskQuotes }
+
+// Type implements Message.
+func (*Quote) Type() Type { return TypeQuote }
+
+func (*AskQuotes) code(*coder) {}
+
+func (m *Quote) code(c *coder) {
+	m.Question.code(c)
+	c.bytes(&m.Payload)
+	c.fixed(m.Sig[:])
+}
 
 func (m *AskWord) code(c *coder) {
 	c.fixed(m.Signer[:])

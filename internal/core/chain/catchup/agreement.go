@@ -57,6 +57,11 @@ type Agreement struct {
 	heardAt env.Time
 	holding bool
 	suspend int // the number of the last that was seen
+
+	// Peers are asked for quotes in turn. Those count from the end of that hold.
+	quotesAsked env.Time
+	quotesTurn  int
+	quotesCount bool
 }
 
 // fact is one thing that is said of a key. With nothing but the key, it says that the key has left.
@@ -81,6 +86,9 @@ type view struct {
 	// Its sum makes the node ask all again only from quietUntil on.
 	pause      time.Duration
 	quietUntil env.Time
+
+	sealings []sealing     // its pages that seal a key, for other nodes
+	quoted   map[fact]bool // what peers have shown it to have said, in the last start
 }
 
 type said struct {
@@ -111,7 +119,7 @@ func (ag *Agreement) SetLists(n *network.Network) {
 		if i := slices.IndexFunc(old, func(v *view) bool { return v.key == key }); i >= 0 {
 			ag.views = append(ag.views, old[i])
 		} else {
-			ag.views = append(ag.views, &view{key: key, due: true})
+			ag.views = append(ag.views, &view{key: key, due: true, quoted: map[fact]bool{}})
 		}
 	}
 	if len(ag.views) == 0 && len(ag.facts) > 0 {
@@ -165,10 +173,11 @@ func (ag *Agreement) Review() (startAgain bool) {
 	now, starting := ag.node.Now(), ag.node.Sync.Starting()
 	if starting && (!ag.starting || ag.slept()) && len(ag.views) > 0 {
 		ag.waitingSince, ag.patientFrom, ag.relisted = now, env.Never, false
-		ag.heardAt, ag.holding = env.Never, true
+		ag.heardAt, ag.holding, ag.quotesCount = env.Never, true, false
 		for _, v := range ag.views {
 			v.inquiry.Cancel()
 			v.fresh, v.due = false, true
+			clear(v.quoted)
 		}
 	}
 	ag.starting, ag.suspend = starting, ag.node.Env.LastSuspend().Number
@@ -205,7 +214,12 @@ func (ag *Agreement) reviewWait() (startAgain bool) {
 	if ag.heardAt == env.Never && ag.heads.Count(func(r *peers.Row) bool { return r.Peer.Heard > ag.waitingSince }) > 0 {
 		ag.heardAt = now
 	}
-	ag.holding = now-ag.heardAt < log.AnswerWait
+	if ag.holding && now-ag.heardAt >= log.AnswerWait {
+		ag.quotesCount = true
+		ag.tally() // while a seal still drops the blocks that wait
+		ag.holding = false
+	}
+	ag.askQuotes()
 	var paged []env.Time
 	for _, v := range ag.views {
 		paged = append(paged, v.paged)
@@ -232,12 +246,11 @@ func (ag *Agreement) ask(v *view) {
 		Kind: wire.WordKeys, Query: wire.Marshal(&v.query), To: []ident.Key{v.key}, For: log.AnswerWait,
 		Answer: func(word trust.Word) {
 			var w wire.KeysWord
-			switch err := wire.Unmarshal(word.Payload, &w); {
-			case err != nil:
+			if wire.Unmarshal(word.Payload, &w) != nil {
 				ag.node.Env.Count("drop_word_malformed")
-			case ag.take(v, &w):
+			} else if v.keepSeals(&w, word.Quote); ag.take(v, &w) {
 				ag.ask(v)
-			default:
+			} else {
 				ag.compare(v, w.Agreed)
 			}
 		},
@@ -313,9 +326,12 @@ func (ag *Agreement) tally() {
 			}
 		}
 	}
+	for _, f := range ag.quotedByMost() {
+		votes[f] = len(ag.views)
+	}
 	changed, relisted := false, false
 	for f, count := range votes {
-		vote := quorum.Tally{Yes: count, No: len(heard) - count, Silent: len(ag.views) - len(heard)}
+		vote := quorum.Tally{Yes: count, No: max(0, len(heard)-count), Silent: len(ag.views) - max(len(heard), count)}
 		stands := vote.Won() || ag.facts[f] && vote.Pending()
 		ag.open = ag.open || vote.Pending()
 		if stands == ag.facts[f] {

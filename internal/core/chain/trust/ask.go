@@ -7,7 +7,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
-	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -35,6 +34,8 @@ type Word struct {
 	Payload []byte
 	// Via is that node, or the sentry that has passed the answer on.
 	Via *peer.Peer
+	// Quote proves the answer to any other node.
+	Quote *wire.Quote
 }
 
 // Inquiry is a question that has been asked. Its methods are safe on nil, which stands for one that has ended.
@@ -139,12 +140,12 @@ func (t *Nodes) onWord(from *peer.Peer, m *wire.Word) {
 		return
 	}
 	inq := t.inquiries[i]
-	if !t.suite.Verify([]suite.Signed{{Key: m.Signer, Message: inq.message(m.Signer).Signed(t.network, m.Payload), Sig: m.Sig}})[0] {
-		t.env.Count("drop_word_signature") // no blame: a sentry passes on what it has not checked
+	quote := &wire.Quote{Question: *inq.message(m.Signer), Payload: slices.Clone(m.Payload), Sig: m.Sig}
+	if !t.signed(quote) {
 		return
 	}
 	inq.await(slices.DeleteFunc(slices.Clone(inq.awaited), func(key ident.Key) bool { return key == m.Signer }))
-	inq.question.Answer(Word{Key: m.Signer, Payload: m.Payload, Via: from})
+	inq.question.Answer(Word{Key: m.Signer, Payload: m.Payload, Via: from, Quote: quote})
 	if inq.Open() && len(inq.awaited) == 0 {
 		inq.finish()
 	}

@@ -27,14 +27,21 @@ type Request struct {
 func (t *Nodes) Serve(kind wire.WordKind, serve func(Request)) { t.servers[kind] = serve }
 
 func (t *Nodes) answer(from *peer.Peer, m *wire.AskWord) {
-	switch serve, now := t.servers[m.Kind], t.env.Now(); {
+	switch serve := t.servers[m.Kind]; {
 	case serve == nil:
 		t.env.Count("drop_word_unknown_kind")
-	case !t.asked.Of(from).Take(now, 1, peerQuestions, peerBurst) && !t.askedByAll.Take(now, 1, sharedQuestions, sharedBurst):
-		t.env.Count("drop_word_rate")
-	default:
+	case t.withinRate(from):
 		serve(Request{From: from, Query: m.Query, nodes: t, question: m})
 	}
+}
+
+func (t *Nodes) withinRate(from *peer.Peer) bool {
+	now := t.env.Now()
+	ok := t.asked.Of(from).Take(now, 1, peerQuestions, peerBurst) || t.askedByAll.Take(now, 1, sharedQuestions, sharedBurst)
+	if !ok {
+		t.env.Count("drop_word_rate")
+	}
+	return ok
 }
 
 // Reply signs and sends a payload of MaxPayload bytes at most, if the asker's budget allows.

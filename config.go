@@ -38,6 +38,11 @@ type Config struct {
 	// Listen is the UDP HOST:PORT. With no host the node takes every IPv4 and IPv6 address, and with
 	// port 0 any free port.
 	Listen string
+	// Transport is [TransportAuto] if empty. Unless it is [TransportUDP], the node also takes calls on the TCP port of Listen,
+	// from nodes that have no UDP. If another program has that port, the node runs without it, and its status says so.
+	Transport Transport
+	// NoTCPListener leaves that port alone, for a program that opens it later for something else.
+	NoTCPListener bool
 	// Bootstrap lists HOST:PORT addresses to join through, besides those in the network file. They are
 	// tried until one answers. A node with none waits to be called, unless the network file has
 	// confirmations = 0: then it needs nobody, as long as it remembers no peer.
@@ -127,6 +132,10 @@ func (c Config) settled() (Config, error) {
 		return c, errorOf(ErrInvalid, "socket_buffer is %d: give bytes up to 1 GiB, 0 for 4 MiB, or -1 for the host's default", c.SocketBuffer)
 	case c.PoolSize != 0 && c.PoolSize < MinPoolSize:
 		return c, errorOf(ErrInvalid, "the pool's size is %d bytes: give 1 MiB or more, or 0 for no pool", c.PoolSize)
+	case !slices.Contains([]Transport{"", TransportAuto, TransportUDP, TransportTCP}, c.Transport):
+		return c, errorOf(ErrInvalid, "transport is %q: give auto, udp or tcp", c.Transport)
+	case c.Transport == TransportTCP && c.Advertise != "":
+		return c, errorOf(ErrInvalid, "advertise: no node is told of one whose transport is tcp: leave out one of the two")
 	case c.DiskLimit < 0:
 		return c, errorOf(ErrInvalid, "the disk limit is negative: give 0 for the whole disk")
 	}
@@ -146,7 +155,7 @@ func (c Config) settled() (Config, error) {
 			return c, errorOf(ErrInvalid, "checkpoint: %w: copy a whole cursor", err)
 		}
 	}
-	c.Listen = cmp.Or(c.Listen, DefaultListen)
+	c.Listen, c.Transport = cmp.Or(c.Listen, DefaultListen), cmp.Or(c.Transport, TransportAuto)
 	if err := network.CheckListen(c.Listen); err != nil {
 		return c, errorOf(ErrInvalid, "listen: %w", err)
 	}

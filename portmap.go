@@ -9,7 +9,7 @@ import (
 // keepMapping has the home router forward the node's port until the node is closed, unless the operator
 // has said how the node is reached, or that it must not be.
 func (n *Node) keepMapping() {
-	if c := &n.config; c.NoPortMapping || c.Advertise != "" || len(c.Sentries) > 0 || n.addr.Addr().IsLoopback() {
+	if c := &n.config; c.NoPortMapping || c.Advertise != "" || len(c.Sentries) > 0 || c.Transport == TransportTCP || n.addr.Addr().IsLoopback() {
 		return
 	}
 	// The driver outlives this goroutine, so its calls cannot fail.

@@ -2,13 +2,15 @@ package larkcast
 
 // Status is a snapshot of a node. Its counts start when the node does.
 type Status struct {
-	Version       string  `json:"version"`
-	Network       string  `json:"network"`
-	Key           Key     `json:"key"`
-	Listen        string  `json:"listen"`
-	Producer      bool    `json:"producer"`
-	Voter         bool    `json:"voter"`
-	UptimeSeconds float64 `json:"uptime_seconds"`
+	Version string `json:"version"`
+	Network string `json:"network"`
+	Key     Key    `json:"key"`
+	Listen  string `json:"listen"`
+	// Transport is what carries most of the sessions that the node has opened: "udp" or "tcp".
+	Transport     Transport `json:"transport"`
+	Producer      bool      `json:"producer"`
+	Voter         bool      `json:"voter"`
+	UptimeSeconds float64   `json:"uptime_seconds"`
 
 	Ready bool `json:"ready"`
 	// Notes say in plain words why the node is not ready, or may be late.
@@ -83,6 +85,9 @@ type PeerStatus struct {
 	Address string `json:"address"`
 	// Punched counts the neighbours behind NAT that this node reaches although it is behind NAT itself.
 	Punched int `json:"punched"`
+	// OverTCP counts the sessions on TCP, whichever end has called. ServesTCP says that the node takes such calls.
+	OverTCP   int  `json:"over_tcp"`
+	ServesTCP bool `json:"serves_tcp"`
 }
 
 // TrafficStatus describes the link. Bytes include IP and UDP headers.

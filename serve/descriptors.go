@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/larkcast/larkcast/internal/host/tcp"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
 
@@ -30,5 +31,6 @@ func connectionLimit(c Config) (int, error) {
 	if least := kept + listeners*descriptorsEach; limit.Cur < least {
 		return 0, fmt.Errorf("the process may open %d files, and needs %d: raise `ulimit -n`", limit.Cur, least)
 	}
-	return int(min(httpapi.MaxConnections, (limit.Cur-kept)/(listeners*descriptorsEach))), nil
+	left := limit.Cur - min(limit.Cur, kept+uint64(tcp.LimitsWithin(limit.Cur).Descriptors()))
+	return int(min(httpapi.MaxConnections, max(1, left/(listeners*descriptorsEach)))), nil
 }

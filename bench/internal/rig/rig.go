@@ -22,6 +22,7 @@ import (
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/machine"
+	"github.com/larkcast/larkcast/internal/host/tcp"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/shaper"
@@ -127,6 +128,8 @@ type shaped struct {
 	machine.Real
 	link *shaper.Socket
 }
+
+func (shaped) TCP() tcp.Network { return nil }
 
 func (m shaped) Listen(address string, buffer int) (udp.Socket, error) {
 	return m.link.Wrap(Must(udp.Listen(address, buffer))), nil

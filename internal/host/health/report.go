@@ -13,6 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
 	"github.com/larkcast/larkcast/internal/core/votes"
 	"github.com/larkcast/larkcast/internal/host/driver"
+	"github.com/larkcast/larkcast/internal/host/tcp"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -40,6 +41,9 @@ type Node struct {
 	HeldBack *stream.HeldBack
 	// Presumed is blocks that a stream has passed over on the word of an old position, or nil.
 	Presumed *Presumed
+	// TCP is the state of the connections, and TCPRefusal why their port could not be opened, or nil.
+	TCP        tcp.Stats
+	TCPRefusal error
 	// Drops are those that neither the core nor the driver counts.
 	Drops map[string]uint64
 }
@@ -123,6 +127,9 @@ func (m *Monitor) Report() *Report {
 		n.folderNotes(), roomNotes(n.Store.AwaitingRoom()), checkpointNotes(&r.Chain), n.positionNotes(r.Chain.Ready),
 	)
 	r.Notes = slices.Concat(r.Notes, judgeNotes(n.Judges), callNotes(r, m.earlier()), trustedNotes(r.Overlay.Trusted), hiddenTrustedNotes(&r.Overlay))
+	if n.TCPRefusal != nil {
+		r.Notes = append(r.Notes, Note{"tcp_port", fmt.Sprintf("Nodes that have no UDP cannot call this one: %v. Free that port and restart, or set transport to udp.", n.TCPRefusal)})
+	}
 	if n.RefusedEdit != nil {
 		r.Notes = append(r.Notes, Note{"network_file", fmt.Sprintf("The node keeps the last good network file: %v.", n.RefusedEdit)})
 	}
@@ -134,6 +141,7 @@ func (n Node) counts(measured *driver.Stats) (drops, events map[string]uint64) {
 	drops = map[string]uint64{
 		"kernel_receive": measured.ReceiveDrops, "kernel_send": measured.SendDrops, "send_error": measured.SendErrors,
 		"kernel_queue": measured.QueueDrops, "host_queue": measured.HostQueueDrops, "unreachable": measured.Unreachable,
+		"tcp_queue": n.TCP.QueueDrops, "tcp_no_connection": n.TCP.NoConnection, "tcp_evicted": n.TCP.Evicted, "tcp_malformed": n.TCP.Malformed,
 	}
 	maps.Copy(drops, n.Drops)
 	events = map[string]uint64{}

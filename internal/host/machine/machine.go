@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/host/driver"
+	"github.com/larkcast/larkcast/internal/host/tcp"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -15,6 +16,8 @@ import (
 // Machine makes the parts of one node.
 type Machine interface {
 	Listen(address string, buffer int) (udp.Socket, error)
+	// TCP is nil if the machine has none, as where a modelled link stands before the UDP port alone.
+	TCP() tcp.Network
 	// SendAside sends one datagram from a new port of the address that the node listens on.
 	SendAside(listen netip.Addr, d wire.Datagram)
 	// Uptime reads a monotonic clock.
@@ -35,6 +38,9 @@ func (Real) Listen(address string, buffer int) (udp.Socket, error) {
 	anyPort := netip.AddrPortFrom(s.Addr().Addr(), 0).String()
 	return udp.WithDetours(s, func() (udp.Socket, error) { return udp.Listen(anyPort, buffer) }), nil
 }
+
+// TCP implements Machine.
+func (Real) TCP() tcp.Network { return tcp.System{} }
 
 // SendAside implements Machine.
 func (Real) SendAside(listen netip.Addr, d wire.Datagram) { udp.SendAside(listen, d) }

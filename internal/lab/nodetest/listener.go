@@ -101,6 +101,23 @@ func (w *world) dial(address string) (net.Conn, error) {
 	return near, nil
 }
 
+// connector is the TCP of nodes in virtual time.
+type connector struct{ *world }
+
+func (c connector) Listen(at netip.AddrPort) (net.Listener, error) {
+	c.mu.Lock()
+	taken := c.listeners[at.String()] != nil
+	c.mu.Unlock()
+	if taken {
+		return nil, syscall.EADDRINUSE
+	}
+	return c.listen(net.TCPAddrFromAddrPort(at)), nil
+}
+
+func (c connector) Dial(_ context.Context, _ netip.Addr, to netip.AddrPort) (net.Conn, error) {
+	return c.dial(to.String())
+}
+
 func (l *listener) Addr() net.Addr { return l.addr }
 
 func (l *listener) Accept() (net.Conn, error) {

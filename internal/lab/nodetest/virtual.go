@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/host/machine"
+	"github.com/larkcast/larkcast/internal/host/tcp"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/host/udp/udptest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -88,6 +89,8 @@ func (w *world) Listen(address string, _ int) (udp.Socket, error) {
 	w.sockets[addr] = &socket{udptest.NewInbox(), w, addr}
 	return w.sockets[addr], nil
 }
+
+func (w *world) TCP() tcp.Network { return connector{w} }
 
 func (w *world) SendAside(listen netip.Addr, d wire.Datagram) {
 	w.send(netip.AddrPortFrom(listen, w.reserve(1)), []wire.Datagram{d})

@@ -16,6 +16,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/core/bulk/latency"
 	"github.com/larkcast/larkcast/internal/host/machine"
+	"github.com/larkcast/larkcast/internal/host/tcp"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/lab/classic"
 	"github.com/larkcast/larkcast/internal/lab/clock"
@@ -133,6 +134,9 @@ func (c *child) Listen(address string, buffer int) (udp.Socket, error) {
 	socket, err := udp.Listen(address, buffer)
 	return c.shaper.Wrap(socket), err
 }
+
+// TCP implements machine.Machine. A real connection would pass by the shaper.
+func (*child) TCP() tcp.Network { return nil }
 
 // OpenStore implements machine.Machine.
 func (c *child) OpenStore(disk store.FS, o store.Options) (*store.Store, error) {

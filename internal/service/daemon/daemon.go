@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"slices"
 	"time"
@@ -67,6 +68,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	if c.Node.Services = slices.Clone(c.Services); c.Archive {
 		c.Node.Services = append(c.Node.Services, requests.ArchiveService)
 	}
+	c.Node.NoTCPListener = c.Node.NoTCPListener || c.needsNodesPort(log)
 	node, err := larkcast.StartOn(ctx, cmp.Or[machine.Machine](c.Machine, machine.Real{}), c.Node)
 	if err != nil {
 		return err
@@ -107,6 +109,22 @@ func Run(ctx context.Context, c Config) (err error) {
 			file.poll()
 		}
 	}
+}
+
+// needsNodesPort reports whether the API or the metrics are to be served on the TCP port that the node would take.
+func (c *Config) needsNodesPort(log *slog.Logger) bool {
+	own, err := net.ResolveTCPAddr("tcp", cmp.Or(c.Node.Listen, larkcast.DefaultListen))
+	if err != nil || own.Port == 0 {
+		return false // the node's start reports a bad address
+	}
+	everywhere := func(a *net.TCPAddr) bool { return a.IP == nil || a.IP.IsUnspecified() }
+	for _, address := range []string{c.API, c.Metrics} {
+		if other, err := net.ResolveTCPAddr("tcp", address); err == nil && other.Port == own.Port && (everywhere(own) || everywhere(other) || own.IP.Equal(other.IP)) {
+			log.Warn("api or metrics has the node's port, so nodes that have no UDP cannot call this one", "address", address)
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Config) offer(s *requests.Server, node *larkcast.Node) error {

@@ -77,6 +77,7 @@ func (w writer) health(s *larkcast.Status) {
 		ready = 1
 	}
 	w.gauge("ready", "1 once the node has checked its heads and caught up.", ready)
+	w.gauge("transport", "1 for what carries most of the sessions that the node has opened: udp or tcp.", 1, "transport", string(s.Transport))
 	w.gauge("lag_seconds", "How long the node has lately had to wait for a processor.", s.LagSeconds)
 	for callee, calls := range s.Calls {
 		w.counter("calls_total", "Calls to the application's judges and signers that have ended.", calls.Count, "callee", callee)
@@ -140,6 +141,7 @@ func (w writer) trusted(t *larkcast.TrustedStatus) {
 
 func (w writer) peers(p *larkcast.PeerStatus) {
 	w.gauge("peers", "Peers with a session.", float64(p.Connected))
+	w.gauge("tcp_peers", "Those of them whose session is on TCP.", float64(p.OverTCP))
 	w.gauge("contacts", "Peers in the routing table.", float64(p.Contacts))
 	w.gauge("silent_contacts", "Contacts that have missed an answer.", float64(p.Silent))
 	w.gauge("neighbors", "The nearest nodes, which are all known.", float64(p.Neighbors))

@@ -152,7 +152,9 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, wait
 // ReceivedRun is Received for n datagrams that have come together, of which the last has the peer's Counter.
 // If they are several, no gap lies before or among them.
 func (e *Estimator) ReceivedRun(from *peer.Peer, carrier wire.Type, n, bytes int, waited time.Duration) {
-	e.received += bytes
+	if e.received += bytes; from.TCP {
+		return
+	}
 	e.noteArrival(from, carrier, n, bytes)
 	e.heedGuard(e.env.Now()-waited, carrier, bytes)
 	if carrier.Family() == wire.FamilyLink {
@@ -206,14 +208,14 @@ func (e *Estimator) Handle(from *peer.Peer, m wire.Message, waited time.Duration
 	}
 }
 
-// fastPeer returns the best of a few contacts by score and promptness, or nil.
+// fastPeer returns the best of a few contacts by score and promptness, or nil. None is on TCP, whose window would be measured and not the link.
 // Callers cap the score at what is fast enough, so that boasting does not make a liar the one who is asked.
 func (e *Estimator) fastPeer(score func(*peer.Peer) float64) (best *peer.Peer) {
 	contacts, most := e.table.Within(ident.Subtree{}), -1.0
 	for range min(draws, 2*len(contacts)) {
 		p := contacts[e.env.Rand.IntN(len(contacts))]
 		worth := score(p) * p.Promptness()
-		if p.Usable(e.env.Now()) && worth > most {
+		if p.Usable(e.env.Now()) && !p.TCP && worth > most {
 			best, most = p, worth
 		}
 	}

@@ -36,7 +36,7 @@ func (e *Estimator) sendFan() {
 	if tested || e.table == nil || count > longTrain || e.reserved() || d.peak() == d.rate && uplink.Duration(e.uplink.Backlog(wire.Live), d.rate) < fullFor {
 		return
 	}
-	peers := slices.DeleteFunc(slices.Clone(e.table.Within(ident.Subtree{})), func(p *peer.Peer) bool { return !p.Usable(now) })
+	peers := slices.DeleteFunc(slices.Clone(e.table.Within(ident.Subtree{})), func(p *peer.Peer) bool { return !p.Usable(now) || p.TCP })
 	if len(peers) <= leastFan || leastFan*d.rate > d.limit || !d.spent.Take(now, float64(count*fullDatagram), trainRate, trainBurst) {
 		return
 	}

@@ -61,6 +61,9 @@ type turn struct {
 
 // Left implements uplink.Feedback.
 func (e *Estimator) Left(t uplink.Turn) {
+	if t.To.TCP { // which paces itself, and whose gaps are datagrams that votes have overtaken
+		return
+	}
 	if t.Class != wire.Control { // which may need no answer
 		e.guard.sent(t.At)
 	}

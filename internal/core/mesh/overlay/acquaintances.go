@@ -65,7 +65,7 @@ func (o *Overlay) Acquaintances() []netip.AddrPort {
 	all := acquaintances{addrs: slices.Clone(o.dialer.acquaintances.addrs)}
 	for _, dialable := range []bool{false, true} {
 		for _, c := range o.roster.items {
-			if addr := c.dialAddr(); c.dialable() == dialable && !c.flags.Has(wire.Private) {
+			if addr := c.dialAddr(); c.dialable() == dialable && !c.flags.Has(wire.Private) && !wire.IsTCPCaller(addr) {
 				all.addrs = slices.DeleteFunc(all.addrs, func(old netip.AddrPort) bool { return old == addr })
 				all.add(addr)
 			}

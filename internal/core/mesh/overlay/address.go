@@ -50,7 +50,7 @@ func (r *reachability) advertise(addr netip.AddrPort) {
 	withdrawn := e.told()
 	if e.configured, e.refuted = addr, nil; addr.IsValid() {
 		r.proveReachable()
-	} else if withdrawn == e.advertised {
+	} else if withdrawn == e.advertised && !r.onTCP {
 		e.refuted = append(e.refuted, withdrawn)
 		r.setReach(ReachUnknown)
 	}
@@ -81,6 +81,12 @@ func (o *Overlay) Observed() netip.AddrPort { return o.reach.endpoint.observed }
 
 // noteObserved takes a contact's report of where it sees this node.
 func (r *reachability) noteObserved(by *contact, addr netip.AddrPort) {
+	if by.calledByTCP() { // it sees the source of a connection, which says nothing of the UDP port
+		r.forgetObserved(by)
+		by.observed = netip.AddrPort{}
+		r.widen(session.ScopeOf(by.Addr))
+		return
+	}
 	if by.observed != addr {
 		by.observed, r.endpoint.stale = addr, true
 	}
@@ -229,7 +235,7 @@ func (r *reachability) tellWhereToDial() {
 
 // usable reports whether an advertised address can stand in for that of a session.
 func usable(addr, session netip.AddrPort) bool {
-	return addr.Addr().Is4() == session.Addr().Is4() && meaningful(addr, session)
+	return addr.Addr().Is4() == session.Addr().Unmap().Is4() && meaningful(addr, session)
 }
 
 // onAdvertised takes the address in a contact's claims. The handshake has proven the session's IP address,

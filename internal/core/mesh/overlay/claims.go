@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"math"
+	"net/netip"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
@@ -117,10 +118,25 @@ func (o *Overlay) reviseNeighbourhoodClaims() {
 	o.claims.Digest = digest
 }
 
+// reachClaims is the flags that nobody is believed in who is behind sentries, or has called by TCP.
+const reachClaims = wire.Reachable | wire.Undecided | wire.Punchable
+
+// disbelieve drops what a contact claimed of its reach before it called by TCP.
+func (o *Overlay) disbelieve(c *contact) {
+	if c.flags.Has(reachClaims) {
+		c.flags, c.Reachable, c.advertised = c.flags&^reachClaims, false, advertisement{}
+		o.table.version++
+		o.replanFor(c)
+	}
+}
+
 // believe takes in a peer's claims.
 func (o *Overlay) believe(c *contact, told wire.Claims) {
 	if told.Flags.Has(wire.Private) {
-		told.Flags &^= wire.Reachable | wire.Undecided | wire.Punchable
+		told.Flags &^= reachClaims
+	}
+	if wire.IsTCPCaller(c.Addr) {
+		told.Flags, told.Addr, told.Links = told.Flags&^reachClaims, netip.AddrPort{}, nil
 	}
 	depth, reachable := min(told.Depth, maxDepth), told.Flags.Has(wire.Reachable)
 	changed := c.UpKbit != told.UpKbit || c.DownKbit != told.DownKbit || c.Depth != depth || c.Reachable != reachable

@@ -66,6 +66,7 @@ type contact struct {
 	held           env.Time // until when a service needs it
 	used           env.Time // when it last carried more than pings
 	sent           env.Time // when a datagram last left for it
+	redialAt       env.Time // see redialSuspects
 	requests       env.Bucket
 }
 
@@ -77,7 +78,7 @@ func (c *contact) dialable() bool { return c.Reachable || c.flags.Has(wire.Undec
 // diedUntested reports whether a node that was worth calling fell silent before it could say that it still is.
 // At a new address, the first dial-back that reaches it makes it worth calling.
 func (c *contact) diedUntested() bool {
-	return (c.expected || c.flags.Has(wire.NewPorts)) && c.mayBeUntested()
+	return (c.expected || c.flags.Has(wire.NewPorts)) && c.mayBeUntested() && !wire.IsTCPCaller(c.Addr)
 }
 
 // mayBeUntested reports whether the contact was last heard so early in its session that it may not have known its reach.
@@ -163,6 +164,9 @@ func (h host) Renewed(s *session.Session, dialed bool) {
 	}
 	h.roster.byAddr[c.Addr], c.indexedAt = c, c.Addr
 	h.dialer.noteFound(c.Addr, c.Key)
+	if h.noteCarrier(c); wire.IsTCPCaller(c.Addr) && c.introduced {
+		h.disbelieve(c)
+	}
 	h.live.greet(c, dialed)
 	if h.renewed != nil {
 		h.renewed(&c.Peer)

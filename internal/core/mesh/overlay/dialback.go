@@ -20,7 +20,7 @@ const (
 
 // onCheck helps a peer to find out whether it is behind NAT.
 func (r *reachability) onCheck(from *contact, m *wire.Check) {
-	if !r.transport.afford(from, checkCost) {
+	if wire.IsTCPCaller(from.Addr) || !r.transport.afford(from, checkCost) {
 		return
 	}
 	addr := from.dialAddr()
@@ -46,7 +46,7 @@ func (r *reachability) onCheck(from *contact, m *wire.Check) {
 	}
 	var asked [dialBackPeers]*contact
 	suitable := func(c *contact) bool {
-		return c != from && !c.Suspect() && !c.flags.Has(wire.Private) && (!onlyOld || !young(c)) && !slices.Contains(asked[:], c) &&
+		return c != from && !c.Suspect() && !wire.IsTCPCaller(c.Addr) && !c.flags.Has(wire.Private) && (!onlyOld || !young(c)) && !slices.Contains(asked[:], c) &&
 			usable(addr, c.Addr) && !slices.Contains(c.Links, from.Tag())
 	}
 	spared := r.sparedFromDialingBack(suitable)
@@ -91,7 +91,7 @@ func (r *reachability) sparedFromDialingBack(suitable func(*contact) bool) (spar
 
 func (r *reachability) onDialBack(from *contact, m *wire.DialBack) {
 	if !r.transport.afford(from, 1) || !meaningful(m.Addr, from.Addr) || r.roster.get(m.Top) != nil || r.roster.byAddr[m.Addr] != nil ||
-		r.transport.behindSentries {
+		r.transport.behindSentries || r.onTCP {
 		return
 	}
 	// The asker may call next. Some routers would answer it through the dial-back's mapping, from an address that it did not call.

@@ -14,9 +14,13 @@ import (
 // isSentry reports whether an address is one of this node's sentries.
 func (o *Overlay) isSentry(addr netip.AddrPort) bool { return o.dialer.isBootstrap(addr) }
 
-// Passes reports whether a datagram may come from an address or go to it, or counts a drop.
-func (o *Overlay) Passes(addr netip.AddrPort) bool {
-	if o.transport.behindSentries && !o.isSentry(wire.Canonical(addr)) {
+// Passes reports whether a datagram may come in or go out, or counts a drop.
+func (o *Overlay) Passes(d *wire.Datagram) bool {
+	if !d.TCP && o.transport.allowed == wire.TCP {
+		o.env.Count("drop_not_tcp")
+		return false
+	}
+	if o.transport.behindSentries && !o.isSentry(wire.Canonical(d.Addr)) {
 		o.env.Count("drop_not_sentry")
 		return false
 	}

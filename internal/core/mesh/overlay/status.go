@@ -12,8 +12,12 @@ import (
 
 // Status is a snapshot of the overlay for operators.
 type Status struct {
-	CutOff    bool // it has peers, and none of them answers
-	Reach     Reach
+	CutOff bool // it has peers, and none of them answers
+	Reach  Reach
+	// Transport is that of Overlay.Transport, and Forced says that the operator has chosen TCP. OverTCP counts the sessions on it.
+	Transport wire.Transport
+	Forced    bool
+	OverTCP   int
 	Sessions  int
 	Contacts  int
 	Neighbors int
@@ -57,6 +61,12 @@ func (o *Overlay) Status() Status {
 	}
 	if !o.Reachable() || e.advertised != e.told() {
 		s.Unreached = e.told()
+	}
+	s.Transport, s.Forced = o.Transport(), o.transport.allowed == wire.TCP
+	for _, c := range o.roster.items {
+		if c.TCP {
+			s.OverTCP++
+		}
 	}
 	s.Callers = o.callers.count
 	s.ListedInVain = o.callers.served && o.transport.behindSentries

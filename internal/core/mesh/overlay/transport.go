@@ -20,6 +20,7 @@ type transport struct {
 	uplink         uplink.Sender
 	sessions       *session.Layer
 	behindSentries bool
+	allowed        wire.Transport
 	dials          env.Bucket // to addresses that peers have named
 }
 

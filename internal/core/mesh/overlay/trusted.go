@@ -83,6 +83,10 @@ func (o *Overlay) trustedNode(key ident.Key) *trustedNode {
 	return nil
 }
 
+func (o *Overlay) isTrustedAt(addr netip.AddrPort) bool {
+	return slices.ContainsFunc(o.trusted, func(t *trustedNode) bool { return slices.Contains(t.Addrs, addr) })
+}
+
 // contactWith returns the session with a key, or nil.
 func (o *Overlay) contactWith(key ident.Key) *contact {
 	if c := o.roster.get(key.ID().Top()); c != nil && c.Key == key {

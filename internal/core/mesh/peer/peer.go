@@ -26,6 +26,8 @@ type Peer struct {
 	UpKbit, DownKbit uint32
 	// Guarded says that a burst may have the peer cut off for seconds, by a guard against floods.
 	Guarded bool
+	// TCP says that the session travels in a TCP connection, which paces and repairs it.
+	TCP bool
 	// Depth is the depth of the subtree that the peer says it knows completely.
 	Depth uint8
 	// Reachable says that strangers can open a session with the peer: it is not behind NAT.

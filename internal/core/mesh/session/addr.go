@@ -3,6 +3,8 @@ package session
 import (
 	"net/netip"
 	"slices"
+
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // Scope is how widely an address has meaning.
@@ -34,7 +36,7 @@ func isInside(ip netip.Addr) bool {
 
 // ScopeOf classifies an address.
 func ScopeOf(addr netip.AddrPort) Scope {
-	switch ip := addr.Addr().Unmap(); {
+	switch ip := wire.Plain(addr).Addr(); {
 	case addr.Port() == 0:
 		return Unusable
 	case ip.IsGlobalUnicast():
@@ -66,7 +68,7 @@ func SubnetOf(addr netip.AddrPort) Subnet {
 func AnySubnetOf(addr netip.AddrPort) Subnet {
 	ip := addr.Addr().As16()
 	prefix := ip[:6]
-	if addr.Addr().Is4() {
+	if addr.Addr().Unmap().Is4() {
 		prefix = ip[12:15]
 	}
 	s := Subnet(1)

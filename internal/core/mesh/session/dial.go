@@ -39,6 +39,16 @@ var (
 	ErrBusy = fmt.Errorf("%w but a cookie", ErrSilent)
 )
 
+// call is what a dial takes its address for.
+type call uint8
+
+const (
+	callPublic call = iota // open to anybody
+	callUDP                // the same, and to be tried over UDP alone
+	callKnown              // that of a session
+	callPunch              // that of a node behind NAT which is dialing too
+)
+
 // dial is a handshake that this node started and that has had no Welcome.
 type dial struct {
 	addr      netip.AddrPort
@@ -49,6 +59,9 @@ type dial struct {
 	wait      time.Duration
 	attempts  int // Hellos still to send
 	cookies   int
+	how       call
+	// cookieByTCP is the carrier of the latest Cookie.
+	cookieByTCP bool
 	// source is this host's address in its session with the peer, if that has a fixed one. The route from there
 	// may be gone, as when a VPN comes up, so only every second Hello leaves from it.
 	source  netip.Addr
@@ -61,15 +74,15 @@ type dial struct {
 // Dial opens a session with the node at an address that is believed open to anybody, sending at most
 // attempts Hellos. If it returns true, done is called once, later.
 func (l *Layer) Dial(addr netip.AddrPort, attempts int, done func(*Session, error)) bool {
-	return l.dial(wire.Canonical(addr), attempts, true, done)
+	return l.dial(wire.Canonical(addr), attempts, callPublic, done)
 }
 
 // Punch is Dial for a node behind NAT that is dialing this one at the same time.
 func (l *Layer) Punch(addr netip.AddrPort, done func(*Session, error)) bool {
-	return l.dial(wire.Canonical(addr), Attempts, false, done)
+	return l.dial(wire.Canonical(addr), Attempts, callPunch, done)
 }
 
-func (l *Layer) dial(addr netip.AddrPort, attempts int, public bool, done func(*Session, error)) bool {
+func (l *Layer) dial(addr netip.AddrPort, attempts int, how call, done func(*Session, error)) bool {
 	if ScopeOf(addr) == Unusable {
 		l.env.Count("drop_bad_address")
 		return false
@@ -79,11 +92,15 @@ func (l *Layer) dial(addr netip.AddrPort, attempts int, public bool, done func(*
 		l.env.Count("drop_dial_limit")
 		return false
 	}
+	if d != nil && d.how == callUDP {
+		d.how = how
+		l.emitHello(d)
+	}
 	if d == nil {
-		d = &dial{addr: addr, handshake: l.identity.Handshake(true), began: l.env.Now(), wait: firstWait, attempts: attempts}
+		d = &dial{addr: addr, handshake: l.identity.Handshake(true), began: l.env.Now(), wait: firstWait, attempts: attempts, how: how}
 		hello := newPacket(kindHello, l.newIndex(), helloSize)[:helloNoise]
 		payload := make([]byte, helloPadding)
-		if public && l.isStrangerAt(addr) {
+		if (how == callPublic || how == callUDP) && l.isStrangerAt(addr) {
 			payload[0] = flagPublic
 		}
 		d.hello = must(d.handshake.Write(hello, payload))
@@ -122,7 +139,13 @@ func (l *Layer) emitHello(d *dial) {
 		hello.Local = d.source
 	}
 	d.sent, d.hellos, d.detour = l.env.Now(), d.hellos+1, false
-	l.send(hello)
+	by := l.carriersOf(d)
+	if by.UDP {
+		l.send(hello)
+	}
+	if hello.TCP, hello.Detour = true, false; by.TCP {
+		l.send(hello)
+	}
 }
 
 func (l *Layer) sendHello(d *dial) {
@@ -185,7 +208,7 @@ func (l *Layer) onCookie(from netip.AddrPort, packet []byte) {
 	}
 	d.hello = slices.Clone(d.hello) // the uplink may still hold the old one
 	copy(d.hello[helloCookie:], packet[prefixSize:cookieSize])
-	d.cookies++
+	d.cookies, d.cookieByTCP = d.cookies+1, l.calledByTCP
 	d.source, d.hellos = l.answeredSource(d), 0 // the cookie holds for that address alone
 	d.wait, d.attempts = firstWait, Attempts
 	l.sendHello(d)
@@ -196,7 +219,7 @@ func (l *Layer) onWelcome(from netip.AddrPort, packet []byte) {
 	if d == nil {
 		return
 	}
-	k := &keys{addr: from, local: index(packet), remote: binary.BigEndian.Uint32(packet[prefixSize:])}
+	k := &keys{addr: from, tcp: l.calledByTCP, local: index(packet), remote: binary.BigEndian.Uint32(packet[prefixSize:])}
 	var finish []byte
 	abilities, err := readPeer(d.handshake, packet[prefixSize+indexSize:])
 	if err == nil {
@@ -239,7 +262,7 @@ func (l *Layer) repeatFinish(k *keys, finish []byte, wait time.Duration, left in
 		if k.window.next > 0 || l.keys[k.local] != k {
 			return
 		}
-		l.sendPacket(k.addr, finish)
+		l.sendPacketBy(k.tcp, k.addr, finish)
 		if left > 1 {
 			l.repeatFinish(k, finish, wait*3/2, left-1)
 		}

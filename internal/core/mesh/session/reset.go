@@ -63,7 +63,11 @@ func (l *Layer) renew(s *Session) {
 	}
 	s.renewAt = now + renewGap
 	addr := s.Addr
-	l.dial(addr, Attempts, s.Reachable, func(found *Session, err error) {
+	how := callKnown
+	if s.Reachable {
+		how = callPublic
+	}
+	l.dial(addr, Attempts, how, func(found *Session, err error) {
 		if err == nil && found != s && s.Addr == addr {
 			l.Close(s)
 		}

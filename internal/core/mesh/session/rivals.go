@@ -15,6 +15,7 @@ func (l *Layer) displace(s *Session, run uint64, addr netip.AddrPort) (rivals []
 	all := s.rivals
 	if r := l.retain(s); r != nil {
 		r.Key, r.ID, r.Addr, r.Abilities, r.RTT, r.Sealed = s.Key, s.ID, s.Addr, s.Abilities, s.RTT, s.Sealed
+		r.TCP = s.TCP
 		r.run, r.Displaced, r.current, s.current = s.run, true, s.current, nil
 		r.current.session, all = r, append(all, r)
 	}

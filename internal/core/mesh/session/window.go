@@ -4,12 +4,26 @@ package session
 // reordering at 1 Gbit/s from one peer.
 const windowSize = 1024
 
+// tcpWindowSize is the same on TCP, where a vote overtakes all the block data that is queued for the connection.
+const tcpWindowSize = 16384
+
 // window remembers which of the latest counters were seen. Most sessions never lose a datagram,
 // so the bitmap is made only at the first gap.
 type window struct {
-	next uint64                   // one more than the greatest counter seen
-	seen *[windowSize / 64]uint64 // a ring; nil while every counter below next was seen
+	next uint64   // one more than the greatest counter seen
+	seen []uint64 // a ring; nil while every counter below next was seen
+	wide bool
 }
+
+func (w *window) size() uint64 {
+	if w.wide {
+		return tcpWindowSize
+	}
+	return windowSize
+}
+
+// place returns the word of the ring that has a counter's bit.
+func (w *window) place(n uint64) *uint64 { return &w.seen[n&(w.size()-1)/64] }
 
 // fresh reports whether a counter is neither seen nor too old.
 func (w *window) fresh(counter uint32) bool {
@@ -17,7 +31,7 @@ func (w *window) fresh(counter uint32) bool {
 	if n >= w.next {
 		return true
 	}
-	return w.seen != nil && w.next-n <= windowSize && w.seen[n%windowSize/64]&(1<<(n%64)) == 0
+	return w.seen != nil && w.next-n <= w.size() && *w.place(n)&(1<<(n%64)) == 0
 }
 
 // gapBefore returns how many counters lie between the greatest seen and a fresh one.
@@ -33,14 +47,14 @@ func (w *window) mark(counter uint32) {
 			w.next++
 			return
 		}
-		w.seen = new([windowSize / 64]uint64)
+		w.seen = make([]uint64, w.size()/64)
 		for i := range w.seen {
 			w.seen[i] = ^uint64(0)
 		}
 	}
-	for skipped := w.next; skipped < min(n, w.next+windowSize); skipped++ {
-		w.seen[skipped%windowSize/64] &^= 1 << (skipped % 64)
+	for skipped := w.next; skipped < min(n, w.next+w.size()); skipped++ {
+		*w.place(skipped) &^= 1 << (skipped % 64)
 	}
-	w.seen[n%windowSize/64] |= 1 << (n % 64)
+	*w.place(n) |= 1 << (n % 64)
 	w.next = max(w.next, n+1)
 }

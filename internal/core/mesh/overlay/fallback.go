@@ -1,0 +1,176 @@
+package overlay
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// This file decides when Hellos go by TCP too, and leads sessions back to UDP. docs/protocol/tcp.md has the rules.
+//
+// Invariants:
+//   - With wire.Auto every dial tries UDP, so a peer that only UDP reaches is never lost to TCP.
+//   - A node is on TCP only once UDP has failed where TCP works. One lost Hello does not cost it its place as a relay.
+
+const (
+	// udpGrace is how long UDP is tried alone at an address. A node that has been without peers for aloneGrace grants none.
+	udpGrace, aloneGrace = 500 * time.Millisecond, 2 * time.Second
+	// In each tick, so many suspect contacts are dialed again: a few while TCP is only a hope, and many once it has answered.
+	hopefulRedials, redials = 2, 64
+	// returnHellos is how many Hellos ask whether UDP is back.
+	returnHellos = 2
+)
+
+// returnBackoff is the pause between tries of UDP. Each costs two datagrams.
+var returnBackoff = env.Backoff{First: time.Second, Last: 10 * time.Second}
+
+// fallback is how far a node has come to depend on TCP.
+type fallback struct {
+	// byTCP counts the answering peers that this node has called by TCP, and byUDP those on UDP, as of the last tick.
+	byTCP, byUDP int
+	aloneSince   env.Time // or env.Never
+	udpFailed    bool     // a try of UDP has been in vain
+	trying       int      // the tries that are under way
+	pause        time.Duration
+	tryAt        env.Time
+}
+
+// calledByTCP reports whether the session is on a connection that this node has made.
+func (c *contact) calledByTCP() bool { return c.TCP && !wire.IsTCPCaller(c.Addr) }
+
+// Transport returns what carries most of the sessions that this node has opened: wire.UDP or wire.TCP.
+func (o *Overlay) Transport() wire.Transport {
+	if o.reach.onTCP {
+		return wire.TCP
+	}
+	return wire.UDP
+}
+
+func (o *Overlay) chooseCarriers(addr netip.AddrPort, silent time.Duration) session.Carriers {
+	if o.transport.allowed != wire.Auto {
+		return session.Carriers{UDP: o.transport.allowed != wire.TCP, TCP: o.transport.allowed == wire.TCP}
+	}
+	f, c := &o.fallback, o.roster.byAddr[addr]
+	atOnce := f.byTCP > f.byUDP || o.env.Now()-aloneGrace >= f.aloneSince || c != nil && c.TCP
+	needed := f.byTCP > 0 || f.aloneSince != env.Never || o.dialer.isBootstrap(addr) || o.isTrustedAt(addr)
+	return session.Carriers{UDP: true, TCP: atOnce || needed && silent >= udpGrace}
+}
+
+// noteCarrier follows a handshake. The first that only TCP has answered speeds up the dials that come of it.
+func (o *Overlay) noteCarrier(c *contact) {
+	if f := &o.fallback; c.calledByTCP() && f.byTCP == 0 {
+		f.byTCP, f.tryAt = 1, o.env.Now()+f.pause
+	}
+}
+
+// reviseTransport runs in each tick.
+func (o *Overlay) reviseTransport() {
+	if o.transport.allowed != wire.Auto {
+		return
+	}
+	f, now := &o.fallback, o.env.Now()
+	f.byTCP, f.byUDP = 0, 0
+	for _, c := range o.roster.items {
+		switch {
+		case c.Suspect():
+		case c.calledByTCP():
+			f.byTCP++
+		case !c.TCP:
+			f.byUDP++
+		}
+	}
+	if f.aloneSince = min(f.aloneSince, now); !o.dialer.deserted() {
+		f.aloneSince = env.Never
+	}
+	switch {
+	case f.byTCP > 0:
+		o.redialSuspects(redials)
+		o.tryUDP()
+	case f.aloneSince != env.Never:
+		o.redialSuspects(hopefulRedials)
+	default:
+		f.udpFailed, f.pause = false, 0
+	}
+	if f.byTCP+f.byUDP > 0 { // an outage says nothing of either
+		o.reach.setOnTCP(f.udpFailed && f.byTCP > f.byUDP)
+	}
+}
+
+// redialSuspects calls some contacts that UDP may no longer reach. Their sessions go on by whichever carrier answers.
+func (o *Overlay) redialSuspects(most int) {
+	now := o.env.Now()
+	for range most {
+		c := o.roster.randomContact(func(c *contact) bool {
+			return c.Suspect() && now >= c.redialAt && (c.dialable() || o.dialer.isBootstrap(c.Addr))
+		})
+		if c == nil {
+			return
+		}
+		c.redialAt = now + returnBackoff.Last
+		addr := c.dialAddr()
+		if o.transport.behindSentries {
+			addr = c.Addr
+		}
+		o.transport.sessions.Dial(addr, session.Attempts, func(*session.Session, error) {})
+	}
+}
+
+// tryUDP shakes hands over UDP with one peer that is on TCP, if that is due. If it answers, all others are tried.
+func (o *Overlay) tryUDP() {
+	f := &o.fallback
+	if f.trying > 0 || o.env.Now() < f.tryAt {
+		return
+	}
+	c := o.roster.randomContact(func(c *contact) bool { return c.calledByTCP() && !c.Suspect() })
+	if c == nil {
+		return
+	}
+	o.moveToUDP(c, func(moved bool) {
+		f.udpFailed, f.pause = f.udpFailed || !moved, returnBackoff.Next(f.pause)
+		if f.tryAt = o.env.Now() + f.pause; !moved {
+			return
+		}
+		for _, other := range o.roster.items {
+			if other.calledByTCP() {
+				o.moveToUDP(other, func(bool) {})
+			}
+		}
+	})
+}
+
+func (o *Overlay) moveToUDP(c *contact, done func(moved bool)) {
+	if o.transport.sessions.DialUDP(c.Addr, returnHellos, func(s *session.Session, err error) {
+		o.fallback.trying--
+		done(err == nil && !s.TCP)
+	}) {
+		o.fallback.trying++
+	}
+}
+
+// setOnTCP says whether the node depends on TCP. It is then not reachable, whatever it has been told or has found.
+func (r *reachability) setOnTCP(on bool) {
+	if on == r.onTCP {
+		return
+	}
+	r.onTCP, r.check, r.failures, r.wait = on, check{}, 0, 0
+	r.headStart.end()
+	if on {
+		r.env.Count("moves_to_tcp")
+		r.env.Log.Warn("UDP gets no answer, so the node goes on over TCP, and relays nothing")
+		r.timer.Stop()
+		r.setReach(ReachNAT)
+	} else {
+		r.env.Count("moves_to_udp")
+		r.env.Log.Info("the node is back on UDP")
+		r.setReach(ReachUnknown)
+		r.checked, r.failedOnce = false, false
+		if r.presumed || r.endpoint.configured.IsValid() {
+			r.proveReachable()
+		}
+		r.timer.Reset(0)
+	}
+	r.host.tellEverybody()
+}

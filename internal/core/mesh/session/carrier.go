@@ -1,0 +1,52 @@
+package session
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// Keys travel by the carrier that their handshake came by: UDP, or a TCP connection. So a session changes its carrier as it
+// changes its address, by a new handshake. A dial may send its Hello by both, and takes the first answer.
+
+// Carriers is some of the two.
+type Carriers struct{ UDP, TCP bool }
+
+// ChooseCarriers says how a Hello leaves for an address that has been silent for some time.
+type ChooseCarriers func(addr netip.AddrPort, silent time.Duration) Carriers
+
+// IsData reports whether a sealed datagram belongs to a session, and not to a handshake.
+func IsData(datagram []byte) bool { return len(datagram) > 0 && kind(datagram[0]) == kindData }
+
+// DialUDP is Dial with no TCP, unless another dial to the address comes to share it.
+func (l *Layer) DialUDP(addr netip.AddrPort, attempts int, done func(*Session, error)) bool {
+	return l.dials[addr] == nil && l.dial(addr, attempts, callUDP, done)
+}
+
+// carriersOf returns how a dial's next Hello leaves.
+func (l *Layer) carriersOf(d *dial) Carriers {
+	switch {
+	case wire.IsTCPCaller(d.addr):
+		return Carriers{TCP: true}
+	case d.cookies > 0: // which holds for one source alone
+		return Carriers{UDP: !d.cookieByTCP, TCP: d.cookieByTCP}
+	case l.chooseCarriers == nil:
+		return Carriers{UDP: true}
+	}
+	by := l.chooseCarriers(d.addr, l.env.Now()-d.began)
+	by.TCP = by.TCP && d.how != callUDP && d.how != callPunch
+	return by
+}
+
+// onHangup takes the end of a connection. The end that made it calls again at once, or it would miss all that is pushed
+// to it until its next keepalive.
+func (l *Layer) onHangup(far netip.AddrPort) {
+	s := l.host.SessionAt(far)
+	if s == nil || !s.TCP {
+		return
+	}
+	if s.Missed(l.env.Now()); !wire.IsTCPCaller(far) {
+		l.renew(s)
+	}
+}

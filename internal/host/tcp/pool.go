@@ -1,0 +1,83 @@
+package tcp
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
+)
+
+// Limits is how many connections of each kind a Socket may have.
+type Limits struct {
+	// Strangers have called and have no session yet, Callers have one, and Dialed are those that this node has made.
+	Strangers, Callers, Dialed int
+}
+
+// mostLimits has room for as many callers as a node has sessions.
+var mostLimits = Limits{Strangers: 256, Callers: 2048, Dialed: 1024}
+
+// Descriptors returns how many a Socket may have open.
+func (l Limits) Descriptors() int { return l.Strangers + l.Callers + l.Dialed }
+
+// LimitsWithin returns limits that take at most a quarter of a process's descriptors.
+func LimitsWithin(descriptors uint64) Limits {
+	most := mostLimits.Descriptors()
+	allowed := int(min(descriptors/4, uint64(most)))
+	part := func(n int) int { return max(1, n*allowed/most) }
+	return Limits{part(mostLimits.Strangers), part(mostLimits.Callers), part(mostLimits.Dialed)}
+}
+
+// poolKind is a kind of connection. None can take the room of another.
+type poolKind uint8
+
+const (
+	strangers poolKind = iota
+	callers
+	dialed
+	poolKinds
+)
+
+// pool is the connections of one kind, in the order in which they came.
+type pool []*conn
+
+func (p *pool) remove(c *conn) {
+	if i := slices.Index(*p, c); i >= 0 {
+		*p = slices.Delete(*p, i, i+1)
+	}
+}
+
+// admit moves a connection to a pool. If that is then too full, one of it is ended, which may be the same.
+func (s *Socket) admit(c *conn, kind poolKind) {
+	s.pools[c.pool].remove(c)
+	c.pool, s.pools[kind] = kind, append(s.pools[kind], c)
+	p := s.pools[kind]
+	var evicted *conn
+	switch {
+	case kind == strangers && len(p) > s.limits.Strangers:
+		evicted, _ = p.ofLargestSubnet() // it has had the longest to shake hands
+	case kind == callers && len(p) > s.limits.Callers:
+		_, evicted = p.ofLargestSubnet() // so that a crowd cannot unseat those that were served before it came
+	case kind == dialed && len(p) > s.limits.Dialed:
+		evicted = slices.MinFunc(p[:len(p)-1], func(a, b *conn) int { return a.deadline().Compare(b.deadline()) })
+	default:
+		return
+	}
+	s.stats.Evicted++
+	s.remove(evicted)
+}
+
+// ofLargestSubnet returns the first and the last of the connections whose subnets have the most.
+func (p pool) ofLargestSubnet() (oldest, newest *conn) {
+	counts, most := map[session.Subnet]int{}, 0
+	for _, c := range p {
+		counts[c.subnet]++
+		most = max(most, counts[c.subnet])
+	}
+	for _, c := range p {
+		if counts[c.subnet] == most {
+			if newest = c; oldest == nil {
+				oldest = c
+			}
+		}
+	}
+	return oldest, newest
+}

@@ -1,0 +1,158 @@
+// Package tcp is the second carrier of a node's datagrams. It adds to a UDP socket, and moves those that are
+// marked TCP through connections. Like UDP it never makes a sender wait, and drops what it has no room for.
+// The core decides what goes which way. docs/protocol/tcp.md has the format and the limits.
+package tcp
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/host/udp"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// acceptPause keeps a listener that fails, as for want of descriptors, from taking a whole processor.
+const acceptPause = 100 * time.Millisecond
+
+// Network makes connections.
+type Network interface {
+	Listen(netip.AddrPort) (net.Listener, error)
+	// Dial calls from an address of this host, or from any if that is unspecified.
+	Dial(ctx context.Context, from netip.Addr, to netip.AddrPort) (net.Conn, error)
+}
+
+// Stats is what a Socket holds and has lost.
+type Stats struct {
+	// Accepted and Dialed count the open connections, and QueuedBytes what waits for them.
+	Accepted, Dialed, QueuedBytes int
+	// QueueDrops counts datagrams that waited too long or found no room, and NoConnection those whose connection failed.
+	QueueDrops, NoConnection uint64
+	// Evicted counts connections that had to make room, and Malformed those that spoke another protocol.
+	Evicted, Malformed uint64
+}
+
+// Socket is a udp.Socket with connections beside it.
+type Socket struct {
+	udp.Socket
+	network  Network
+	limits   Limits
+	life     context.Context
+	end      context.CancelFunc
+	routines sync.WaitGroup
+
+	// hasMail is false while mail is empty, which spares Read the lock.
+	hasMail atomic.Bool
+	read    mail // what the last Read returned
+	batch   []wire.Datagram
+
+	mu    sync.Mutex
+	conns map[netip.AddrPort]*conn
+	pools [poolKinds]pool
+	mail  mail
+	// reads counts the times that mail was taken, which taken announces.
+	reads uint64
+	taken *sync.Cond
+	stats Stats
+}
+
+// Beside returns a Socket that takes over s. It dials when it has to, and takes calls after Serve.
+func Beside(s udp.Socket, network Network, limits Limits) *Socket {
+	t := &Socket{Socket: s, network: network, limits: limits, conns: map[netip.AddrPort]*conn{}}
+	t.life, t.end = context.WithCancel(context.Background())
+	t.taken = sync.NewCond(&t.mu)
+	return t
+}
+
+// Serve takes calls on the TCP port with the UDP port's address. If it fails, all else still works.
+func (s *Socket) Serve() error {
+	l, err := s.network.Listen(s.Addr())
+	if err != nil {
+		return err
+	}
+	s.routines.Go(func() {
+		<-s.life.Done()
+		l.Close()
+	})
+	s.routines.Go(func() {
+		for {
+			link, err := l.Accept()
+			switch {
+			case err == nil:
+				s.accept(link)
+			case errors.Is(err, net.ErrClosed):
+				return
+			default:
+				time.Sleep(acceptPause)
+			}
+		}
+	})
+	return nil
+}
+
+// Write implements udp.Socket.
+func (s *Socket) Write(batch []wire.Datagram) {
+	for len(batch) > 0 {
+		n := 1
+		for n < len(batch) && batch[n].TCP == batch[0].TCP {
+			n++
+		}
+		if batch[0].TCP {
+			s.enqueue(batch[:n])
+		} else {
+			s.Socket.Write(batch[:n])
+		}
+		batch = batch[n:]
+	}
+}
+
+// Read implements udp.Socket.
+func (s *Socket) Read() (batch []wire.Datagram, more bool) {
+	if batch, more = s.Socket.Read(); !s.hasMail.Load() {
+		return batch, more
+	}
+	s.mu.Lock()
+	s.read, s.mail = s.mail, s.read.emptied()
+	s.reads++
+	s.hasMail.Store(false)
+	s.taken.Broadcast()
+	s.mu.Unlock()
+	s.batch = s.read.appendTo(append(s.batch[:0], batch...))
+	return s.batch, more
+}
+
+// Connections may be called from any goroutine.
+func (s *Socket) Connections() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stats := s.stats
+	stats.Accepted, stats.Dialed = len(s.pools[strangers])+len(s.pools[callers]), len(s.pools[dialed])
+	return stats
+}
+
+// Close gives what is queued a moment to leave, since that ends with the node's farewell.
+func (s *Socket) Close() error {
+	for began := time.Now(); s.flushing() && time.Since(began) < farewell; {
+		time.Sleep(time.Millisecond)
+	}
+	s.mu.Lock()
+	s.end()
+	for _, c := range s.conns {
+		s.remove(c)
+	}
+	s.mu.Unlock()
+	s.routines.Wait()
+	return s.Socket.Close()
+}
+
+func (s *Socket) flushing() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	writing := func(c *conn) bool { return c.writing }
+	return slices.ContainsFunc(s.pools[callers], writing) || slices.ContainsFunc(s.pools[dialed], writing)
+}

@@ -1,0 +1,13 @@
+package tcp
+
+import "golang.org/x/sys/unix"
+
+// tune sets what the kernel allows. A connection works without any of it.
+func tune(fd int) {
+	// Data then waits in the queue, where votes can overtake it.
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, writeSize)
+	// After an outage a new connection is much sooner than the next retransmission.
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stallLimit.Milliseconds()))
+	// BBR does not take chance loss for congestion, and keeps its window between two blocks.
+	_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+}

@@ -12,6 +12,6 @@ COPY --from=build --chown=65532:65532 /data /data
 USER 65532:65532
 ENV LARKCAST_DATA=/data LARKCAST_NETWORK=/etc/larkcast/network.toml
 VOLUME /data
-EXPOSE 7400/udp
+EXPOSE 7400/udp 7400/tcp
 ENTRYPOINT ["/larkcast"]
 CMD ["node"]

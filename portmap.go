@@ -14,7 +14,7 @@ func (n *Node) keepMapping() {
 	}
 	// The driver outlives this goroutine, so its calls cannot fail.
 	mapper := portmap.Mapper{
-		Port: n.addr.Port(), Log: n.config.Logger,
+		Port: n.addr.Port(), TCP: n.servesTCP(), Log: n.config.Logger,
 		Seen: func() (seen netip.Addr) {
 			_ = n.driver.Do(func() { seen = n.core.Overlay.Observed().Addr() })
 			return seen

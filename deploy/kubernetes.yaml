@@ -11,6 +11,7 @@ spec:
     app.kubernetes.io/name: larkcast
   ports:
     - { name: peers, port: 7400, protocol: UDP }
+    - { name: peers-tcp, port: 7400, protocol: TCP } # for nodes that have no UDP
     - { name: metrics, port: 7401, protocol: TCP }
 ---
 apiVersion: apps/v1
@@ -57,6 +58,7 @@ spec:
             - { name: LARKCAST_PORT_MAPPING, value: "false" }
           ports:
             - { name: peers, containerPort: 7400, protocol: UDP }
+            - { name: peers-tcp, containerPort: 7400, protocol: TCP }
             - { name: metrics, containerPort: 7401, protocol: TCP }
           # No liveness or startup probe may use /readyz: it would kill nodes that wait for each other, or catch up.
           readinessProbe:

@@ -95,7 +95,13 @@ func (n *node) hit(ctx context.Context, rng *rand.Rand) {
 	n.busy.Lock()
 	defer n.busy.Unlock()
 	linger := func() { pause(ctx, upTo(rng, 9*time.Second)) }
-	switch rng.IntN(5) {
+	kinds := 5
+	if *firewallsFlag {
+		kinds = 7
+	}
+	switch rng.IntN(kinds) {
+	case 5, 6:
+		n.w.drop(impaired, []int{n.index}, datagramsOf([]int{n.index}), func() { pause(ctx, upTo(rng, 25*time.Second)) })
 	case 0:
 		n.w.inflict(paused, []int{n.index}, func() { n.signal(syscall.SIGSTOP) }, linger, func() { n.signal(syscall.SIGCONT) })
 	case 1:

@@ -19,18 +19,19 @@ import (
 )
 
 var (
-	binaryFlag   = flag.String("larkcast", "", "the command to test")
-	oldFlag      = flag.String("old", "", "an earlier release's command, from which the network is upgraded node by node")
-	firstFlag    = flag.Uint64("first", 1, "the first seed")
-	countFlag    = flag.Uint64("count", 1, "the number of seeds")
-	parallelFlag = flag.Int("parallel", 3, "how many seeds run at once")
-	portFlag     = flag.Int("port", 26000, "the first node's UDP port, inside each run's own namespace")
-	faultsFlag   = flag.Duration("faults", 45*time.Second, "how long the faults go on")
-	appsFlag     = flag.Bool("apps", true, "add judges, a failing signer, topics, requests to peers and a surge of publishes")
-	trustedFlag  = flag.Bool("trusted", false, "list five nodes as trusted, in place of the bootstrap line")
-	outFlag      = flag.String("out", os.TempDir(), "where the folders of failing runs are kept")
-	checkFlag    = flag.String("check", "", "check this record.json again, and run nothing")
-	insideFlag   = flag.String("inside", "", "internal: the run's folder, once in the namespaces")
+	binaryFlag    = flag.String("larkcast", "", "the command to test")
+	oldFlag       = flag.String("old", "", "an earlier release's command, from which the network is upgraded node by node")
+	firstFlag     = flag.Uint64("first", 1, "the first seed")
+	countFlag     = flag.Uint64("count", 1, "the number of seeds")
+	parallelFlag  = flag.Int("parallel", 3, "how many seeds run at once")
+	portFlag      = flag.Int("port", 26000, "the first node's UDP port, inside each run's own namespace")
+	faultsFlag    = flag.Duration("faults", 45*time.Second, "how long the faults go on")
+	appsFlag      = flag.Bool("apps", true, "add judges, a failing signer, topics, requests to peers and a surge of publishes")
+	trustedFlag   = flag.Bool("trusted", false, "list five nodes as trusted, in place of the bootstrap line")
+	firewallsFlag = flag.Bool("firewalls", false, "leave two nodes without UDP, and block that of others now and then")
+	outFlag       = flag.String("out", os.TempDir(), "where the folders of failing runs are kept")
+	checkFlag     = flag.String("check", "", "check this record.json again, and run nothing")
+	insideFlag    = flag.String("inside", "", "internal: the run's folder, once in the namespaces")
 )
 
 // Exit codes.
@@ -46,7 +47,7 @@ func main() {
 	switch {
 	case *checkFlag != "":
 		os.Exit(judge(*checkFlag))
-	case *binaryFlag == "" || *countFlag < 1 || *parallelFlag < 1 || flag.NArg() > 0 || *trustedFlag && *oldFlag != "":
+	case *binaryFlag == "" || *countFlag < 1 || *parallelFlag < 1 || flag.NArg() > 0 || (*trustedFlag || *firewallsFlag) && *oldFlag != "":
 		flag.Usage()
 		os.Exit(couldNotRun)
 	case *insideFlag != "":

@@ -23,6 +23,7 @@ var (
 	trusted    = []int{0, 1, 2, 3, 4} // with -trusted; one of them publishes
 	signers    = []int{5, 6}          // call one outside signer, each behind a guard of its own
 	twins      = []int{7, 8}          // have one node.key
+	withoutUDP = []int{validator, 6}  // with -firewalls
 	sentries   = []int{9, 10}
 	voters     = []int{3, validator, 5, 4}                         // the loudest first
 	publishers = [keyCount][]int{signers, twins, {validator}, {3}} // of each key, the busiest first
@@ -62,6 +63,9 @@ func (w *world) build() {
 			n.newFlags = append(n.newFlags, n.serveApplication()...)
 		}
 		w.nodes[i] = n
+	}
+	if *firewallsFlag {
+		system(dropping("table ip firewalls", datagramsOf(withoutUDP)), "nft", "-f", "-")
 	}
 	for key, nodes := range publishers {
 		w.keys[key] = w.nodes[nodes[0]].key
@@ -120,9 +124,20 @@ func across(side []int) []string {
 	return []string{fmt.Sprintf("ip saddr { %s } ip daddr != { %[1]s }", set), fmt.Sprintf("ip daddr { %s } ip saddr != { %[1]s }", set)}
 }
 
+// datagramsOf matches the UDP of some nodes.
+func datagramsOf(nodes []int) []string {
+	set := strings.Join(each(nodes, address), ",")
+	return []string{fmt.Sprintf("meta l4proto udp ip saddr { %s }", set), fmt.Sprintf("meta l4proto udp ip daddr { %s }", set)}
+}
+
+// dropping returns a table that loses the packets that match.
+func dropping(table string, matches []string) string {
+	return table + " { chain input { type filter hook input priority 0; " + strings.Join(matches, " drop; ") + " drop; }; }"
+}
+
 // drop loses the packets that match, in silence, for as long as during takes.
 func (w *world) drop(kind faultKind, nodes []int, matches []string, during func()) {
 	table := fmt.Sprint("table ip ", kind, nodes[0])
-	rules := table + " { chain input { type filter hook input priority 0; " + strings.Join(matches, " drop; ") + " drop; }; }"
+	rules := dropping(table, matches)
 	w.inflict(kind, nodes, func() { system(rules, "nft", "-f", "-") }, during, func() { system("delete "+table, "nft", "-f", "-") })
 }

@@ -39,3 +39,16 @@ func (r pmp) forward(_ context.Context, inside uint16, earlier mapping) (mapping
 func (r pmp) remove(_ context.Context, inside, _ uint16) {
 	_, _ = r.client().AddPortMappingWithDuration("udp", int(inside), 0, 0) // otherwise its lease ends it
 }
+
+func (r pmp) forwardTCP(ctx context.Context, inside uint16, like mapping) error {
+	granted, err := r.client().AddPortMappingWithDuration("tcp", int(inside), int(like.outside.Port()), lease)
+	if err == nil && granted.MappedExternalPort != like.outside.Port() {
+		r.removeTCP(ctx, inside, granted.MappedExternalPort)
+		return errors.New("NAT-PMP: the port is taken")
+	}
+	return err
+}
+
+func (r pmp) removeTCP(_ context.Context, inside, _ uint16) {
+	_, _ = r.client().AddPortMappingWithDuration("tcp", int(inside), 0, 0) // otherwise its lease ends it
+}

@@ -1,4 +1,4 @@
-// Package portmap asks the home router to forward a UDP port, by NAT-PMP or UPnP.
+// Package portmap asks the home router to forward a UDP port, and the TCP port of that number, by NAT-PMP or UPnP.
 package portmap
 
 import (
@@ -36,6 +36,9 @@ type router interface {
 	// forward makes a mapping, or renews the earlier one, which may be the zero value.
 	forward(ctx context.Context, inside uint16, earlier mapping) (mapping, error)
 	remove(ctx context.Context, inside, outside uint16)
+	// forwardTCP has the same outside port forwarded for TCP, or else none: peers know only one number.
+	forwardTCP(ctx context.Context, inside uint16, like mapping) error
+	removeTCP(ctx context.Context, inside, outside uint16)
 }
 
 // mapping is a port that a router has said it forwards.
@@ -56,6 +59,8 @@ func (m mapping) renewAfter() time.Duration {
 // Mapper keeps one port forwarded while its host is behind NAT.
 type Mapper struct {
 	Port uint16
+	// TCP asks for that port too. The node is reachable without it.
+	TCP bool
 	// Seen returns the address at which peers see the node, or the zero value.
 	Seen func() netip.Addr
 	// Mapped is told each new outside address, and the zero value when the mapping is lost.
@@ -65,8 +70,9 @@ type Mapper struct {
 	// routers finds the ways to the gateway. With nil they are those to the host's default gateway.
 	routers func() ([]router, error)
 	// made is the latest mapping. It is kept while renewals fail, since the router may still have it.
-	made mapping
-	told netip.AddrPort // to Mapped
+	made    mapping
+	told    netip.AddrPort // to Mapped
+	madeTCP mapping        // likewise
 }
 
 // Run maps the port until ctx ends, and then gives it back. It sends nothing until peers see the
@@ -119,7 +125,28 @@ func (m *Mapper) renew(ctx context.Context) error {
 		m.told = fresh.outside
 		m.Mapped(m.told)
 	}
+	if err == nil && m.TCP && ctx.Err() == nil {
+		m.renewTCP(context.WithoutCancel(ctx)) // or the router may make a mapping that nobody knows of
+	}
 	return err
+}
+
+func (m *Mapper) renewTCP(ctx context.Context) {
+	if m.madeTCP.outside.Port() != m.made.outside.Port() {
+		m.releaseTCP(ctx)
+	}
+	if err := m.made.router.forwardTCP(ctx, m.Port, m.made); err != nil {
+		m.Log.Debug("the router forwards no TCP port", "error", err)
+	} else {
+		m.madeTCP = m.made
+	}
+}
+
+func (m *Mapper) releaseTCP(ctx context.Context) {
+	if m.madeTCP.router != nil {
+		m.madeTCP.router.removeTCP(ctx, m.Port, m.madeTCP.outside.Port())
+	}
+	m.madeTCP = mapping{}
 }
 
 // forward looks for the gateway each time, since the host may have moved to another network.
@@ -153,4 +180,5 @@ func (m *Mapper) release(ctx context.Context) {
 		m.made.router.remove(context.WithoutCancel(ctx), m.Port, m.made.outside.Port())
 	}
 	m.made = mapping{}
+	m.releaseTCP(context.WithoutCancel(ctx))
 }

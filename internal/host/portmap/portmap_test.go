@@ -25,6 +25,8 @@ type lender struct {
 	mute     atomic.Bool
 	ends     time.Time // of the mapping, or zero with none
 	lapses   int
+	tcpEnds  atomic.Int64 // likewise, in Unix seconds
+	noTCP    bool
 }
 
 func (l *lender) forward(_ context.Context, inside uint16, _ mapping) (mapping, error) {
@@ -40,10 +42,20 @@ func (l *lender) forward(_ context.Context, inside uint16, _ mapping) (mapping, 
 
 func (l *lender) remove(context.Context, uint16, uint16) { l.ends = time.Time{} }
 
+func (l *lender) forwardTCP(context.Context, uint16, mapping) error {
+	if l.noTCP {
+		return errors.New("taken")
+	}
+	l.tcpEnds.Store(time.Now().Add(l.lifetime).Unix())
+	return nil
+}
+
+func (l *lender) removeTCP(context.Context, uint16, uint16) { l.tcpEnds.Store(0) }
+
 // run has a node keep its port mapped during a function, and returns what the node was last told.
 func (l *lender) run(t *testing.T, during func()) (told netip.AddrPort) {
 	m := Mapper{
-		Port: 7400, Log: slog.New(slog.DiscardHandler),
+		Port: 7400, TCP: true, Log: slog.New(slog.DiscardHandler),
 		Seen:    func() netip.Addr { return outsideIP },
 		Mapped:  func(outside netip.AddrPort) { told = outside },
 		routers: func() ([]router, error) { return []router{l}, nil },
@@ -64,6 +76,21 @@ func TestAShortMappingIsRenewedBeforeItEnds(t *testing.T) {
 			t.Fatalf("%d lapses, at %v", router.lapses, told)
 		}
 	})
+}
+
+func TestTheTCPPortIsMappedTooIfItCanBe(t *testing.T) {
+	for _, refused := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			router, mapped := &lender{address: outsideIP, lifetime: lease, noTCP: refused}, false
+			told := router.run(t, func() {
+				time.Sleep(time.Hour)
+				mapped = router.tcpEnds.Load() > time.Now().Unix()
+			})
+			if mapped == refused || !told.IsValid() || router.tcpEnds.Load() != 0 {
+				t.Errorf("refused %v: mapped %v at %v, and until %d after the stop", refused, mapped, told, router.tcpEnds.Load())
+			}
+		})
+	}
 }
 
 func TestAMappingWhoseRenewalFailedIsRemovedAtTheStop(t *testing.T) {

@@ -38,6 +38,7 @@ type connection interface {
 // upnp speaks to an Internet Gateway Device.
 type upnp struct {
 	gateway net.IP
+	local   net.IP // this host, as of the last forward
 	connection
 }
 
@@ -48,6 +49,7 @@ func (r *upnp) forward(ctx context.Context, inside uint16, earlier mapping) (map
 	if err != nil {
 		return mapping{}, err
 	}
+	r.local = local
 	address, err := r.discover(ctx, local)
 	if err != nil {
 		return mapping{}, fmt.Errorf("UPnP: %w", err)
@@ -150,8 +152,17 @@ func (r *upnp) connections(root *goupnp.RootDevice) (found []connection) {
 	return found
 }
 
-func (r *upnp) remove(ctx context.Context, _, outside uint16) {
+func (r *upnp) forwardTCP(ctx context.Context, inside uint16, like mapping) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_ = r.DeletePortMappingCtx(ctx, "", outside, "UDP") // otherwise its lease ends it
+	return r.AddPortMappingCtx(ctx, "", like.outside.Port(), "TCP", inside, r.local.String(), true, "larkcast", uint32(like.lifetime/time.Second))
+}
+
+func (r *upnp) remove(ctx context.Context, _, outside uint16)    { r.delete(ctx, "UDP", outside) }
+func (r *upnp) removeTCP(ctx context.Context, _, outside uint16) { r.delete(ctx, "TCP", outside) }
+
+func (r *upnp) delete(ctx context.Context, protocol string, outside uint16) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = r.DeletePortMappingCtx(ctx, "", outside, protocol) // otherwise its lease ends it
 }

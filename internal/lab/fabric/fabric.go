@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"io"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,8 +85,11 @@ func (f *flights) Pop() any {
 func New(t *link.Topology, devices []io.ReadWriteCloser) *Fabric {
 	zero := time.Now()
 	f := &Fabric{places: t.Places, now: func() time.Duration { return time.Since(zero) }}
+	open := *t // a port would take every packet for UDP
+	open.Places = slices.Clone(t.Places)
 	for node, device := range devices {
-		f.ends = append(f.ends, &end{device: device, port: link.NewPort(t, node)})
+		open.Places[node].NoUDP = false
+		f.ends = append(f.ends, &end{device: device, port: link.NewPort(&open, node)})
 	}
 	return f
 }
@@ -118,7 +122,7 @@ func (f *Fabric) collect(from int) bool {
 		buffers.Put(bytes)
 		return false
 	}
-	if to, ok := destination(bytes[:size], len(f.ends)); ok && !f.unpunchable(from, to) {
+	if to, ok := destination(bytes[:size], len(f.ends)); ok && !f.unpunchable(from, to) && !f.blocked(bytes[:size], from, to) {
 		e.mu.Lock()
 		// The model adds the IP and UDP headers to a size, and this packet has its own already.
 		flight := e.port.Send(f.now(), link.Destination{Node: to}, size-wire.IPOverhead, wire.Tag{Class: wire.Live})
@@ -128,6 +132,12 @@ func (f *Fabric) collect(from int) bool {
 		}
 	}
 	return true
+}
+
+// blocked reports whether a packet is UDP, and one end has none.
+func (f *Fabric) blocked(packet []byte, from, to int) bool {
+	const protocolAt, udp = 9, 17
+	return packet[protocolAt] == udp && (f.places[from].NoUDP || f.places[to].NoUDP)
 }
 
 // unpunchable stands for a hard NAT, since the fabric rewrites no address: nothing passes between one and another NAT.

@@ -18,7 +18,7 @@ const (
 	DropNAT
 	DropDownQueue
 	DropDownLoss
-	DropUpPolicer // also by a flow cap, or a bucket that drops
+	DropUpPolicer // also by a flow cap, a bucket that drops, or a block of UDP
 	DropDownPolicer
 	Drops // the number of causes
 )

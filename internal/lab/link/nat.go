@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
+
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // A NAT admits a packet only from an address and port that its node has sent to lately. An ordinary one
@@ -71,7 +73,7 @@ func (t *Topology) Route(d Directory, from int, to netip.AddrPort) (Destination,
 // Finder returns a function that names the node which one node sees at an address.
 func (t *Topology) Finder(d Directory, from int) func(netip.AddrPort) (node int, known bool) {
 	return func(address netip.AddrPort) (int, bool) {
-		destination, known := t.Route(d, from, address)
+		destination, known := t.Route(d, from, wire.Plain(address))
 		return destination.Node, known
 	}
 }

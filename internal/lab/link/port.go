@@ -34,6 +34,8 @@ type Port struct {
 	recent int32           // packets come in runs, so this path is tried before the map
 	sweep  time.Duration   // when idle paths are next forgotten
 
+	tcpArrivals map[int]time.Duration // of the last datagram on TCP to each node
+
 	counts    Counts
 	handed    []int     // the nodes that have been handed a datagram at this moment
 	block     block.Ref // likewise tried before counts.Blocks
@@ -107,7 +109,7 @@ func (p *Port) Send(now time.Duration, to Destination, size int, tag wire.Tag) F
 	if size > p.class.MTU {
 		return Flight{Drop: p.drop(DropMTU)}
 	}
-	if !p.up.limiter.admits(now, to.Node, size) {
+	if p.blocksUDP() || !p.up.limiter.admits(now, to.Node, size) {
 		return Flight{Drop: p.drop(DropUpPolicer)}
 	}
 	if to.Unmapped {
@@ -143,7 +145,7 @@ func (p *Port) Send(now time.Duration, to Destination, size int, tag wire.Tag) F
 // Calls come in the order of arrival.
 func (p *Port) Receive(now time.Duration, from, size int) (time.Duration, Drop) {
 	size += wire.IPOverhead
-	if !p.down.limiter.admits(now, from, size) {
+	if p.blocksUDP() || !p.down.limiter.admits(now, from, size) {
 		return 0, p.drop(DropDownPolicer)
 	}
 	at, queued := p.down.enqueue(now, size)

@@ -24,6 +24,7 @@ type Place struct {
 	Region  int // index into Regions
 	NAT     bool
 	HardNAT bool // its outside port differs for each destination; void without NAT
+	NoUDP   bool `json:",omitzero"` // its firewall passes TCP alone; such a node has a hard NAT too
 }
 
 // Cut is a partition.
@@ -44,6 +45,7 @@ type Conditions struct {
 	Loss      *float64 `json:",omitzero"` // if not nil, replaces the class's loss
 	Duplicate float64  `json:",omitzero"` // share of sent packets that arrive twice
 	Reorder   float64  `json:",omitzero"` // share of sent packets that later ones may overtake
+	NoUDP     bool     `json:",omitzero"` // a firewall passes TCP alone
 	Cuts      []int    `json:",omitzero"` // indexes into Topology.Cuts
 }
 

@@ -54,7 +54,7 @@ func faultOf(e *scenario.Event) Fault {
 	var unset float64
 	return Fault{
 		At: e.At.Duration, For: e.For.Duration, Kind: e.Do, Disk: e.Disk, OneWay: e.OneWay, Manner: e.Manner,
-		Link:  link.Conditions{UpMbit: *cmp.Or(e.UpMbit, &unset), DownMbit: *cmp.Or(e.DownMbit, &unset), Loss: e.Loss},
+		Link:  link.Conditions{UpMbit: *cmp.Or(e.UpMbit, &unset), DownMbit: *cmp.Or(e.DownMbit, &unset), Loss: e.Loss, NoUDP: e.NoUDP},
 		Fsync: scenario.Milliseconds(*cmp.Or(e.FsyncMs, &unset)),
 	}
 }
@@ -111,6 +111,9 @@ func (b builder) addJoiners(d draft) []int {
 		class := &b.Classes[place.Class]
 		nat := d.rand.Float64()
 		place.NAT, place.HardNAT = nat < class.NAT, nat < class.NAT*class.NATHard
+		if class.NoUDP > 0 && d.rand.Float64() < class.NoUDP {
+			place.NAT, place.HardNAT, place.NoUDP = true, true, true
+		}
 		joiners[i] = b.AddNode(place, subtreeOf(e.Prefix))
 		n := &b.Nodes[joiners[i]]
 		n.Joiner = true

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // The kinds of fault that no scenario file can name. Duplication and reordering are a Degrade.
@@ -60,6 +61,14 @@ func (p *Plan) Moves() []Fault {
 	moves := slices.DeleteFunc(slices.Clone(p.Faults), func(f Fault) bool { return f.Kind != Move })
 	slices.SortStableFunc(moves, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return moves
+}
+
+// Transport returns that of all nodes. They have the product's default only if some node lacks UDP at some time.
+func (p *Plan) Transport() wire.Transport {
+	if slices.ContainsFunc(p.Nodes, func(n Node) bool { return n.NoUDP }) || slices.ContainsFunc(p.Faults, func(f Fault) bool { return f.Link.NoUDP }) {
+		return wire.Auto
+	}
+	return wire.UDP
 }
 
 // Step is what a driver does to a node.

@@ -37,11 +37,12 @@ const usageEvery = 250 * time.Millisecond
 type child struct {
 	machine.Real
 
-	classic bool
-	clock   *clock.Clock
-	shaper  *shaper.Socket
-	filter  *misbehave.Filter
-	disk    syncTimer
+	classic   bool
+	transport wire.Transport
+	clock     *clock.Clock
+	shaper    *shaper.Socket
+	filter    *misbehave.Filter
+	disk      syncTimer
 	// listener reports at once, so that a kill loses nothing that the node has acted on.
 	listener record.Listener
 	places   []link.Place
@@ -115,7 +116,7 @@ func (s *setup) daemon() (daemon.Config, error) {
 }
 
 func newChild(s *setup, reports io.Writer) *child {
-	c := &child{classic: s.Classic, clock: clock.New(s.Zero), filter: misbehave.New(s.Key), reports: gob.NewEncoder(reports)}
+	c := &child{classic: s.Classic, transport: s.Transport, clock: clock.New(s.Zero), filter: misbehave.New(s.Key), reports: gob.NewEncoder(reports)}
 	c.shaper = shaper.New(shaper.Config{
 		Topology: s.Topology, Node: s.Node, Directory: newDirectory(s.Layout),
 		Run: uint32(s.Zero.UnixMicro()), Now: c.clock.Now, MaxPacket: s.MaxPacket,
@@ -135,7 +136,7 @@ func (c *child) Listen(address string, buffer int) (udp.Socket, error) {
 	return c.shaper.Wrap(socket), err
 }
 
-// TCP implements machine.Machine. A real connection would pass by the shaper.
+// TCP implements machine.Machine. A real connection would pass by the shaper, which has a model of TCP instead.
 func (*child) TCP() tcp.Network { return nil }
 
 // OpenStore implements machine.Machine.
@@ -162,6 +163,7 @@ func (c *child) NewCore(config core.Config) *core.Node {
 		c.send(report{Steps: new(record.StepsOf(c.clock.Now(), t))})
 		monitor(t)
 	}
+	config.Transport = c.transport
 	config.Crypto = c.filter.Crypto(config.Crypto)
 	// The links are emulated on the node's own port. No NAT would let a datagram from another one in.
 	config.SendAside = func(d wire.Datagram) {

@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/shaper"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // The hidden subcommands of the lab's own program.
@@ -35,6 +36,7 @@ type setup struct {
 	LogFile          string
 	UpMbit, DownMbit float64
 	Classic          bool
+	Transport        wire.Transport
 	SocketBuffer     int
 	MaxPacket        int
 	Pool             *poolSetup // nil without a [mempool]

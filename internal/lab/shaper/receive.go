@@ -25,11 +25,13 @@ const (
 
 // packet is a datagram that waits for its time. Its bytes are apart, since they leave the cache meanwhile.
 type packet struct {
-	at         time.Duration // of its arrival at the downlink, and after that of its delivery
-	behind     time.Duration // how much later than stamped it entered the downlink
-	came       time.Duration // when it really reached this host
-	from, size int32
-	bytes      *slot
+	at     time.Duration // of its arrival at the downlink, and after that of its delivery
+	behind time.Duration // how much later than stamped it entered the downlink
+	came   time.Duration // when it really reached this host
+	from   int32
+	size   uint16
+	by     link.Carrier
+	bytes  *slot
 }
 
 type slot [wire.MaxDatagram]byte
@@ -138,12 +140,12 @@ func (s *Socket) open(now time.Duration, envelope *wire.Datagram) {
 		return // the next one to find room counts it as lost
 	}
 	s.countSerial(h)
-	for at, datagram := range frames(rest) {
-		if at < now-envelope.Waited {
+	for stamp, datagram := range frames(rest) {
+		if stamp.at < now-envelope.Waited {
 			s.health.Overdue++
 		}
 		bytes := in.newSlot()
-		in.flying.push(packet{at: at, came: now - envelope.Waited, from: int32(h.from), size: int32(copy(bytes[:], datagram)), bytes: bytes})
+		in.flying.push(packet{at: stamp.at, by: stamp.by, came: now - envelope.Waited, from: int32(h.from), size: uint16(copy(bytes[:], datagram)), bytes: bytes})
 	}
 }
 
@@ -176,10 +178,9 @@ func (s *Socket) release(now time.Duration) []wire.Datagram {
 		s.health.Lateness.Add(now - p.at + p.behind)
 		in.handed = append(in.handed, p.bytes)
 		in.handedAt = now
-		in.batch = append(in.batch, wire.Datagram{
-			Addr: s.config.Topology.Source(s.config.Directory, int(p.from), s.config.Node),
-			Size: int(p.size), Bytes: p.bytes[:p.size], Waited: max(0, now-max(p.at, p.came)),
-		})
+		d := p.by.Arrived(s.config.Topology.Source(s.config.Directory, int(p.from), s.config.Node))
+		d.Size, d.Bytes, d.Waited = int(p.size), p.bytes[:p.size], max(0, now-max(p.at, p.came))
+		in.batch = append(in.batch, d)
 	}
 	return in.batch
 }
@@ -188,7 +189,7 @@ func (s *Socket) enterDownlink(p packet) {
 	in := &s.in
 	// The model takes arrivals in order, so an overdue packet goes behind those that it already has.
 	in.arrived = max(in.arrived, p.at)
-	delivery, drop := s.port.Receive(in.arrived, int(p.from), int(p.size))
+	delivery, drop := s.port.ReceiveBy(p.by, in.arrived, int(p.from), int(p.size))
 	if drop != link.Passed {
 		in.free = append(in.free, p.bytes)
 		return

@@ -2,7 +2,6 @@ package shaper
 
 import (
 	"math/rand/v2"
-	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -21,7 +20,7 @@ type outbox struct {
 
 type flight struct {
 	to       int
-	at       time.Duration
+	stamp    stamp
 	datagram []byte
 }
 
@@ -49,15 +48,16 @@ func (s *Socket) launch(batch []wire.Datagram) {
 	defer s.mu.Unlock()
 	s.port.NextMoment()
 	for _, d := range batch {
-		to, known := s.config.Topology.Route(s.config.Directory, s.config.Node, d.Addr)
+		to, known := s.config.Topology.Route(s.config.Directory, s.config.Node, wire.Plain(d.Addr))
 		if !known {
 			continue
 		}
 		s.port.Hand(to.Node)
-		if f := s.port.Send(now, to, len(d.Bytes), d.Tag); f.Drop == link.Passed {
-			o.flights = append(o.flights, flight{to.Node, f.At, d.Bytes})
+		by := link.CarrierOf(&d)
+		if f := s.port.SendBy(by, now, to, len(d.Bytes), d.Tag); f.Drop == link.Passed {
+			o.flights = append(o.flights, flight{to.Node, stamp{f.At, by}, d.Bytes})
 			if f.Twice {
-				o.flights = append(o.flights, flight{to.Node, f.Again, d.Bytes})
+				o.flights = append(o.flights, flight{to.Node, stamp{f.Again, by}, d.Bytes})
 			}
 		}
 	}
@@ -71,7 +71,7 @@ func (s *Socket) pack(flights []flight) []flight {
 	o.serials[to]++
 	o.bytes = header{s.config.Run, uint32(s.config.Node), o.base + o.serials[to]}.append(o.bytes)
 	for more := true; more; {
-		o.bytes = appendFrame(o.bytes, flights[0].at, flights[0].datagram)
+		o.bytes = appendFrame(o.bytes, flights[0].stamp, flights[0].datagram)
 		flights = flights[1:]
 		more = len(flights) > 0 && flights[0].to == to &&
 			len(o.bytes)-begin+stampSize+len(flights[0].datagram) <= s.config.MaxPacket

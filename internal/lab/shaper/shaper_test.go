@@ -205,7 +205,7 @@ func TestNothingLeavesTheRunAndNoStrayEnters(t *testing.T) {
 			t.Error("a packet went to an address that is not a node's")
 		}
 		for _, stray := range []header{{run: 8, from: far}, {run: 7, from: 99}} {
-			h.sockets[slow].Put(wire.Datagram{Bytes: appendFrame(stray.append(nil), 0, make([]byte, full))})
+			h.sockets[slow].Put(wire.Datagram{Bytes: appendFrame(stray.append(nil), stamp{}, make([]byte, full))})
 		}
 		h.send(near, slow, 1)
 		if got := h.receive(t, slow, 1); got[0].from != near {
@@ -215,7 +215,7 @@ func TestNothingLeavesTheRunAndNoStrayEnters(t *testing.T) {
 }
 
 func FuzzEnvelope(f *testing.F) {
-	good := appendFrame(appendFrame(header{run: 7, from: far}.append(nil), 5, []byte("one")), -1<<63, nil)
+	good := appendFrame(appendFrame(header{run: 7, from: far}.append(nil), stamp{at: 5}, []byte("one")), stamp{at: -1 << 63}, nil)
 	f.Add(good)
 	f.Add(good[:len(good)-4])
 	f.Fuzz(func(t *testing.T, envelope []byte) {

@@ -116,7 +116,7 @@ func TestMistakesNameTheirKey(t *testing.T) {
 		event + "do = 'kill'\nrole = 'voter'":                       "event 1: role",
 		event + "do = 'kill'\nshare = 1\ndisk = 'new'":              "event 1: disk",
 		event + "do = 'pause'\nshare = 1\ndisk = 'old'":             `event 1: disk: does not apply to "pause"`,
-		event + "do = 'degrade'\nshare = 1":                         "event 1: up_mbit, down_mbit or loss",
+		event + "do = 'degrade'\nshare = 1":                         "event 1: up_mbit, down_mbit, loss or no_udp",
 	} {
 		if _, err := load(t, least, "extends = 'base.toml'\n"+text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)

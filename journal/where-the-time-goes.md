@@ -111,3 +111,9 @@ The limit for the halves is counted as for whole blocks, from a direct transfer 
 
 **The simulator flatters.** With the same seed and 125 nodes, at `b1ed9d1a`, it gives a p95 of 0.49 s for the halves and 0.75 s for whole blocks. The real runs took 1.4 and 2.5 times as long.
 Its means for the halves are 0.02 s at the producer, 0.06 until the first word, 0.26 receiving and 0.015 to rebuild and write. So every phase is shorter. It has no stolen time, no tunnels and no cold memory, and it prices coding with AVX-512.
+
+## Why 32 MiB wait on idle machines
+
+**The question, written before the run.** The last run's record shows that single backbone nodes sent 300 to 520 MB of a block, and that the block took as long as they needed at about 550 MB/s.
+They claimed their links, which their hosts cannot fill. Does [a measured rate](sustained-rate.md) spread that work, and where do the producer's 0.2 s go?
+The simulator's trains find the host's rate, so it does not show this, and one machine cannot carry two neighbourhoods at that rate. 64 machines of eight cores can.

@@ -80,7 +80,7 @@ func (f *flight) plan() *fanOut {
 		return f.fan
 	}
 	now, neighbours := f.Env.Now(), f.neighbours()
-	own, _ := f.Uplink.Rates()
+	own := f.Uplink.Sustained()
 	uplinks := []float64{own}
 	working := 1.0 // relays, each by its score: one that does no work is no part of the mean
 	var linked, unlinked []*peer.Peer

@@ -2,6 +2,7 @@ package striped
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
@@ -21,7 +22,19 @@ type origin struct {
 	made, coding int
 	reserving    bool // new stripes go into the reserve
 	overdue      bool // a member is, so they are all wanted
+	// ready has the stripes that wait to be taken on, in order.
+	ready []batch
 }
+
+// batch is the stripes from one place in the order of the push up to another.
+type batch struct {
+	from       assembly.Prover
+	first, end int
+}
+
+// feedAhead is how many bytes of stripes a producer takes on before its uplink needs them. Proving and routing all of a wide
+// block would keep that idle for tens of milliseconds, and choose delegates by stale news. See journal/sustained-rate.md.
+const feedAhead = 3 * maxQueued
 
 // Originate hands off each stripe once, in order, so that the network has enough as early as can be.
 func (s *strategy) Originate(h *block.Header, coded *shred.Coded, list *listing.Coded) {
@@ -75,9 +88,22 @@ func (s *strategy) pushOwn(h *block.Header, coded *shred.Coded, list *listing.Co
 
 // originate takes on the stripes from one place in the order of the push up to another.
 func (f *flight) originate(from assembly.Prover, first, end int) {
+	f.ready = append(f.ready, batch{from, first, end})
+	f.feed()
+	f.dealReserve()
+}
+
+// feed takes on the stripes that are ready, while few handoffs wait for the uplink.
+func (f *flight) feed() {
+	if len(f.ready) == 0 {
+		return
+	}
 	everyone := f.router.Cell(ident.Subtree{})
-	for index := first; index < end; index++ {
-		number := f.numberOf(index)
+	for len(f.ready) > 0 && (f.reserving || f.handing*f.stripeBytes() < feedAhead) {
+		from, number := f.ready[0].from, f.numberOf(f.ready[0].first)
+		if f.ready[0].first++; f.ready[0].first == f.ready[0].end {
+			f.ready = slices.Delete(f.ready, 0, 1)
+		}
 		d := f.newDuty(number, assembly.Cut(f.header, f.ref, from, number))
 		t := &transfer{duty: d, cell: everyone, unaudited: f.Table.BehindSentries()}
 		switch {
@@ -90,7 +116,6 @@ func (f *flight) originate(from assembly.Prover, first, end int) {
 			f.handOff(t)
 		}
 	}
-	f.dealReserve()
 }
 
 // makeUpTo takes on the stripes before a place in the order of the push, once they are coded and signed.

@@ -57,6 +57,8 @@ type Sender interface {
 	Backlog(wire.Class) int
 	// Rates returns what the link is believed to carry, in bytes a second on the wire.
 	Rates() (up, down float64)
+	// Sustained returns the uplink's rate, or what the host has lately managed of it if that is less.
+	Sustained() float64
 	// Congestion returns what peers report of the way out.
 	Congestion() Congestion
 	// FlowRate returns the bytes a second to which block data for one peer is limited. It is usually infinite.

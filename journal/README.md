@@ -28,6 +28,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [erasure-code](erasure-code.md) | four codes, and the 74 MB of tables that one of them cost |
 | [wide-coder](wide-coder.md) | coding 32 MiB on several cores, and without AVX-512 |
 | [two-ends](two-ends.md) | writing ahead, midstates, and parity that follows its header |
+| [sustained-rate](sustained-rate.md) | relays whose hosts are slower than their links, and a producer that stood still |
 | [link-rates](link-rates.md) † | how a node learns what its link carries |
 | [congestion-control](congestion-control.md) | peers report what arrives, and most of them set a ceiling on the rate |
 | [link-gauge](link-gauge.md) | what is delivered between losses limits the uplink, the downlink and each flow |
@@ -264,6 +265,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `overtime-under-lag` | `7df049c9` | [votes-restart](votes-restart.md) |
 | `fetch-late-only-under-load` | `06daaf5d` | [old-votes-after-a-partition](bugs/old-votes-after-a-partition.md) |
 | `pushes-in-order` | `be87c88f` | [behind](behind.md) |
+| `sustained-rate-switches` | `54797c30` | [sustained-rate](sustained-rate.md) |
 | `claim-by-lag`, `wait-for-the-slowest` | `8283eae6` | [overload](overload.md) |
 | `catch-up-under-a-guard` | `cdfad283` | [catch-up-trips-a-known-guard](bugs/catch-up-trips-a-known-guard.md) |
 | `refute-a-jam` | `5b9430a5` | [jitter-and-a-partition-look-like-a-jam](bugs/jitter-and-a-partition-look-like-a-jam.md) |

@@ -6,17 +6,20 @@
 
 A node woke on a link that had fallen to 2 Mbit/s. It then sent no Pull for 28 s, though it lacked five blocks. Its pushes were paced by a claim that was no number either.
 
-## Cause
+## Causes
 
-The gauge divides what an overrun delivered by its span. Datagrams that are read together have one time, so the span can be zero, and the rate infinite.
-The next datagram of that instant made the debt `Inf * 0`. That NaN outlived the limit, and came back with each later one.
+The gauge's debt became NaN. That outlives a limit, and comes back with each later one.
 
-Real nodes read in batches, so any burst of loss on a busy one could do this. It may explain some of the late deliveries in real runs that were never traced, but none was shown to have it.
+1. A datagram's time is the clock less its wait. After a suspension, in which the clock stood still, that can be below zero. A gauge without a limit then seemed to have one, and grew it by 0/0.
+2. Datagrams that are read together have one time. An overrun's span could so be zero, its rate infinite, and the next debt `Inf * 0`.
+
+I guessed the second from the code, showed it with the test, and took it for the seed's cause. The seed still failed, by the first.
+Real nodes read in batches, so the second may explain late deliveries in real runs that were never traced. None was shown to have it.
 
 ## Fix
 
-An overrun without a span is not measured yet.
+A gauge without a limit has none at any time, and an overrun without a span is not measured yet.
 
 ## Test
 
-`TestNoLossMakesTheAllowedRateAnythingButPositive` feeds the gauge random losses, many at one instant. It failed without the fix.
+`TestNoLossMakesTheAllowedRateAnythingButPositive` feeds the gauge random losses, many at one instant or before zero. It fails without either fix.

@@ -63,7 +63,8 @@ type gauge struct {
 	unprovoked    int     // overruns below the found rate, since the usual loss was last small
 }
 
-func (g *gauge) limits(now env.Time) bool { return now < g.until }
+// limits takes any time: a datagram that has waited out a suspension seems to have come before the clock began.
+func (g *gauge) limits(now env.Time) bool { return g.until != 0 && now < g.until }
 
 func (g *gauge) losing() bool { return g.overrun.lost > 0 }
 

@@ -354,7 +354,7 @@ func TestReorderingDoesNotLimitTheDownlink(t *testing.T) {
 func TestNoLossMakesTheAllowedRateAnythingButPositive(t *testing.T) {
 	for seed := range uint64(200) {
 		var g gauge
-		random, now := rand.New(rand.NewPCG(seed, 0)), time.Second
+		random, now := rand.New(rand.NewPCG(seed, 0)), time.Duration(1-int(seed%3))*time.Second
 		for range 2000 {
 			if random.IntN(1+int(seed%40)) == 0 { // else it comes with the one before
 				now += time.Duration(random.ExpFloat64() * float64(ms) * float64(1+seed%7*50))

@@ -46,7 +46,7 @@ var (
 var (
 	// ErrInvalid is the cause of every error about a malformed setting or argument.
 	ErrInvalid = errors.New("invalid input")
-	// ErrTooLarge means that a block is over the network file's max_block_bytes, or a vote over [MaxVoteSize].
+	// ErrTooLarge means that a block is over the network file's max_block_bytes, or a vote over its max_vote_bytes.
 	ErrTooLarge = errors.New("too large")
 	// ErrNotListed means that the network file does not let this node's key publish, or vote, or that a block
 	// lies beyond the end of a removed producer's history.
@@ -201,6 +201,9 @@ func translate(err error) error {
 	}
 	if wrong, ok := errors.AsType[*chain.SequenceError](err); ok {
 		return errorOf(ErrSequence, "%w: %w", wrong.Unwrap(), &SequenceError{wrong.Given, wrong.Next})
+	}
+	if _, ok := errors.AsType[votes.SizeError](err); ok {
+		return explained{err, ErrTooLarge}
 	}
 	if _, ok := errors.AsType[*chain.TooLargeError](err); ok {
 		return explained{err, ErrTooLarge}

@@ -14,7 +14,9 @@ const (
 	// which is DefaultMaxBlockSize unless it is given.
 	MaxBlockSize, DefaultMaxBlockSize = block.MaxSize, network.DefaultMaxBlockBytes
 
-	MaxVoteSize = wire.MaxVoteSize
+	// MaxVoteSize is the largest vote of a network whose file gives no max_vote_bytes. With that setting it can be
+	// up to MaxLargeVoteSize: see [Node.VoteSizeLimit].
+	MaxVoteSize, MaxLargeVoteSize = network.DefaultMaxVoteBytes, wire.MaxLargeVote
 )
 
 // Key is the 32-byte Ed25519 public key of a node, a producer or a voter. Its String and MarshalText

@@ -66,7 +66,7 @@ func newCarriers(o *outbox) *carriers {
 
 // send hands votes to a carrier, and reports whether there is one.
 func (cs *carriers) send(votes []*wire.Vote, again bool) bool {
-	carrier := cs.choose(again, cs.outbox.votes[votes[0]].parcel)
+	carrier := cs.choose(votes, again)
 	return cs.sendParcel(&parcel{carrier: carrier, votes: votes, sent: cs.env.Now(), again: again})
 }
 
@@ -111,10 +111,11 @@ func (o *outbox) hand(p *parcel) {
 	}
 }
 
-// choose draws a carrier, or returns nil if the votes are better handed to the members. last is the parcel
-// in which the votes failed to get out, or nil. A relay that is silent or lossy is chosen only if all peers are.
-func (cs *carriers) choose(again bool, last *parcel) *peer.Peer {
-	relays := cs.relay.router.Cell(ident.Subtree{}).Relays
+// choose draws a carrier, or returns nil if the votes are better handed to the members.
+// A relay that is silent or lossy is chosen only if all peers are.
+func (cs *carriers) choose(votes []*wire.Vote, again bool) *peer.Peer {
+	last := cs.outbox.votes[votes[0]].parcel // in which they failed to get out, or nil
+	relays := takers(cs.relay.router.Cell(ident.Subtree{}).Relays, votes)
 	if slices.ContainsFunc(cs.outbox.members(), cs.outbox.fit) {
 		relays = slices.DeleteFunc(relays, func(p *peer.Peer) bool { return !cs.outbox.fit(p) })
 	}
@@ -286,7 +287,7 @@ func (cs *carriers) askWitnesses(p *parcel) {
 		among = cs.relay.crews.self.Bucket(0)
 	}
 	for range count {
-		witness := pick(cs.env, cs.relay.table.Within(among), p.asked, cs.witnessWeight)
+		witness := pick(cs.env, takers(cs.relay.table.Within(among), p.samples), p.asked, cs.witnessWeight)
 		if witness == nil || !witness.Usable(cs.env.Now()) {
 			return
 		}
@@ -410,7 +411,7 @@ func (r *repairs) audit(p *peer.Peer, tally *wire.VoteTally) {
 		slices.SortFunc(doubted, func(a, b *wire.Vote) int { return cmp.Compare(a.ShortID(), b.ShortID()) })
 		sought = append(sought, doubted[:min(len(doubted), samples)]...)
 	}
-	if len(sought) == 0 || r.relay.load.strained() || !r.relay.downlinks.keepsUp(p) || r.relay.outbox.pressed() {
+	if sought = takenBy(p, sought); len(sought) == 0 || r.relay.load.strained() || !r.relay.downlinks.keepsUp(p) || r.relay.outbox.pressed() {
 		return
 	}
 	asked := r.env.Now()
@@ -475,7 +476,7 @@ func (r *repairs) handTo(p *peer.Peer, votes []*wire.Vote) {
 	cell := cells[i].Subtree
 	for _, vote := range votes {
 		s, one := r.relay.window.slotOf(vote), []*wire.Vote{vote}
-		if seen := s.watched[vote]; seen.repairs == maxRepairs && !slices.Contains(seen.cells, cell) && r.relay.out.spend(&r.budget, replayShare, wireSize(one)) {
+		if seen := s.watched[vote]; seen.repairs == maxRepairs && !slices.Contains(seen.cells, cell) && r.relay.out.spendWhole(&r.budget, replayShare, wireSize(one)) {
 			seen.cells = append(seen.cells, cell)
 			s.watched[vote] = seen
 			r.relay.handoffs.start(p, &job{message: wire.VoteHandoff{Depth: cell.Depth, Votes: one}, delay: ackSlack})
@@ -492,7 +493,7 @@ func (r *repairs) push(votes []*wire.Vote) {
 	r.carrier = choose(nil)
 	r.alertUntil = r.env.Now() + Window/2
 	for _, votes := range pack(votes) {
-		if !r.relay.out.spend(&r.budget, replayShare, wireSize(votes)) {
+		if !r.relay.out.spendWhole(&r.budget, replayShare, wireSize(votes)) {
 			return
 		}
 		r.env.Add("votes_repaired", len(votes))

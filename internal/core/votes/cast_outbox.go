@@ -576,7 +576,7 @@ func (o *outbox) awaitReturn(votes []*wire.Vote) {
 // askForReceipt hands one member a second copy of votes that went to the neighbourhood, where nobody acks.
 // Its ack shows that they have left this node, and recovery does the rest.
 func (o *outbox) askForReceipt(votes []*wire.Vote) {
-	member := pick(o.env, o.relay.interest.holders(), nil, pollWeight)
+	member := pick(o.env, takers(o.relay.interest.holders(), votes), nil, pollWeight)
 	if member == nil {
 		o.retry(votes)
 		return
@@ -595,7 +595,7 @@ func (o *outbox) handToMembers(votes []*wire.Vote, again bool) (bytes int) {
 	for _, vote := range votes {
 		c := o.votes[vote]
 		c.parcel = nil
-		c.awaited = o.without(c, members)
+		c.awaited = o.without(c, takers(members, []*wire.Vote{vote}))
 	}
 	for _, member := range members {
 		lacking := slices.DeleteFunc(slices.Clone(votes), func(vote *wire.Vote) bool {
@@ -608,8 +608,12 @@ func (o *outbox) handToMembers(votes []*wire.Vote, again bool) (bytes int) {
 		}
 	}
 	for _, vote := range votes {
-		if len(o.votes[vote].awaited) == 0 {
+		switch c := o.votes[vote]; {
+		case len(c.awaited) > 0:
+		case len(c.holders) > 0:
 			o.release(vote)
+		default: // it is large, and no member takes it
+			o.requeue([]*wire.Vote{vote}, true)
 		}
 	}
 	return bytes
@@ -679,7 +683,7 @@ func (o *outbox) sendToGatherer(votes []*wire.Vote, again bool) bool {
 	}
 	gatherer := pick(o.env, o.relay.crews.gatherers().others, nil, route.Uplink)
 	now := o.env.Now()
-	if gatherer == nil || o.nearness(gatherer, o.recent.value(now)) < 1 {
+	if gatherer == nil || !takes(gatherer, votes) || o.nearness(gatherer, o.recent.value(now)) < 1 {
 		return false
 	}
 	o.gathered.add(now, 1)

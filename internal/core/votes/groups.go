@@ -316,7 +316,7 @@ func (i *interest) wanted(from *peer.Peer, votes []*wire.Vote) []*wire.Vote {
 
 // due returns those of some votes that a member is to be pushed.
 func (i *interest) due(p *peer.Peer, votes []*wire.Vote) []*wire.Vote {
-	known := i.peers.Find(p)
+	known, votes := i.peers.Find(p), takenBy(p, votes)
 	if known == nil || known.groups == wire.AllGroups || i.env.Now() < known.passingUntil {
 		return votes
 	}

@@ -73,13 +73,15 @@ type idSet []uint64
 
 // verification is one job. While it runs, only the worker writes to it.
 type verification struct {
-	running  bool
-	entries  []entry
-	fresh    set             // the votes that are not in the window yet
-	votes    []*wire.Vote    // of the unverified ones
-	genuine  []bool          // by entry
-	verdicts []judge.Verdict // by entry
-	askers   []func()        // to call when it is done
+	running bool
+	entries []entry
+	// weight is that of the entries, and unverified that of the votes.
+	weight, unverified int
+	fresh              set             // the votes that are not in the window yet
+	votes              []*wire.Vote    // of the unverified ones
+	genuine            []bool          // by entry
+	verdicts           []judge.Verdict // by entry
+	askers             []func()        // to call when it is done
 }
 
 // newVerification needs no secret for its set. A batch is so small that votes which all fell on one place
@@ -87,14 +89,14 @@ type verification struct {
 func newVerification() verification { return verification{fresh: newSet(0, 0)} }
 
 func (b *verification) add(e entry) {
-	b.entries = append(b.entries, e)
+	b.entries, b.weight = append(b.entries, e), b.weight+e.vote.Weight()
 	b.genuine = append(b.genuine, false)
 	b.verdicts = append(b.verdicts, judge.Accept)
 	if e.stage <= verified {
 		b.fresh.insert(e.vote)
 	}
 	if e.stage == unverified {
-		b.votes = append(b.votes, e.vote)
+		b.votes, b.unverified = append(b.votes, e.vote), b.unverified+e.vote.Weight()
 	}
 }
 
@@ -131,7 +133,7 @@ func (b *verification) reset() {
 	clear(b.votes)
 	b.fresh.clear()
 	b.entries, b.votes, b.genuine, b.verdicts = b.entries[:0], b.votes[:0], b.genuine[:0], b.verdicts[:0]
-	b.running = false
+	b.running, b.weight, b.unverified = false, 0, 0
 }
 
 // batchFor returns the batch that takes a queue's votes now. Those that other nodes wait for never go to the background.
@@ -299,7 +301,7 @@ func (in *intake) startBatch() {
 		return
 	}
 	b.running = true
-	in.env.Start(env.Job{Work: env.VerifyVotes, Units: len(b.votes), Done: in.finish, Run: func() {
+	in.env.Start(env.Job{Work: env.VerifyVotes, Units: b.unverified, Done: in.finish, Run: func() {
 		b.verify(suite, domain)
 		if judge != nil {
 			b.judge(judge)
@@ -313,7 +315,7 @@ func (in *intake) drain(q *queue, b *verification) {
 	now, wall := in.env.Now(), in.window.now()
 	looked, copies := 0, 0
 	in.roll.prefetchLimits(q.entries[:min(len(q.entries), maxBatch)])
-	for ; looked < len(q.entries) && len(b.entries) < maxBatch; looked++ {
+	for ; looked < len(q.entries) && b.weight < maxBatch; looked++ {
 		e := q.entries[looked]
 		if e.stage <= verified && b.fresh.find(e.vote) != nil {
 			q.entries[copies] = e
@@ -327,7 +329,7 @@ func (in *intake) drain(q *queue, b *verification) {
 	}
 	q.remove(copies, looked)
 	q.flushed, q.awaited = now, q.awaited && len(q.entries) > 0
-	q.complete = len(b.entries) >= maxBatch && len(q.entries) > 0
+	q.complete = b.weight >= maxBatch && len(q.entries) > 0
 	if len(q.entries) > 0 && !q.complete {
 		q.opened = now
 	}
@@ -392,7 +394,7 @@ func (in *intake) startBackground() {
 		in.backgroundTook = in.env.Now() - began
 		in.finishBackground()
 	}
-	in.env.Start(env.Job{Work: env.VerifyBackground, Units: len(b.votes), Done: done, Run: func() {
+	in.env.Start(env.Job{Work: env.VerifyBackground, Units: b.unverified, Done: done, Run: func() {
 		b.verify(suite, domain)
 	}})
 }
@@ -513,7 +515,7 @@ func footprint(vote *wire.Vote) int { return int(unsafe.Sizeof(*vote)) + len(vot
 
 // place returns a lasting copy of a vote, and whether that is in a slab.
 func (m *memory) place(vote *wire.Vote) (copied *wire.Vote, inSlab bool) {
-	if m.debt > maxDebt {
+	if m.debt > maxDebt || vote.Large() {
 		single := *vote
 		single.Data = slices.Clone(vote.Data)
 		return &single, false

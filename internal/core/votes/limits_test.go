@@ -22,7 +22,7 @@ func TestCastRefusesWhatCannotBeAVote(t *testing.T) {
 	w := newWorld(t, 2, 0)
 	n := w.nodes[0]
 	for _, data := range []string{"", w.ballot(MaxSize + 1)} {
-		if err := n.cast(data); !errors.Is(err, ErrSize) {
+		if err := n.cast(data); !errors.Is(err, SizeError{MaxSize}) {
 			t.Errorf("%d bytes: got %v", len(data), err)
 		}
 	}
@@ -220,7 +220,7 @@ func TestBadMessagesAreCountedDrops(t *testing.T) {
 		{&wire.VoteHandoff{Depth: ident.MaxDepth + 1}, "drop_vote_malformed", 0},
 		{&wire.VoteHandoff{Passes: maxPasses + 1}, "drop_vote_malformed", 0},
 		{batch(a.sign("", a.wall())), "drop_vote_malformed", 0},
-		{batch(a.sign(w.ballot(MaxSize+1), a.wall())), "drop_vote_malformed", 0},
+		{batch(a.sign(w.ballot(wire.MaxLargeVote+1), a.wall())), "drop_vote_malformed", 0},
 		{batch(a.sign("x", a.wall().Add(Window+time.Second))), "drop_vote_outside_window", 0},
 		{batch(a.sign("x", a.wall().Add(-Window-time.Millisecond))), "drop_vote_outside_window", 0},
 		{batch(&stranger), "drop_vote_unlisted_voter", 2 * Window},

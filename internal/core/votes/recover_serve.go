@@ -49,7 +49,7 @@ func (s *server) admit(p *peer.Peer) *asker {
 func (s *server) afford(a *asker, bytes int) bool {
 	share := serveShare * min(1, s.outbox.goodput.limit()/s.out.up())
 	// A peer is charged double, which halves both its rate and its burst.
-	if s.outbox.inArrears() || !s.out.spend(&a.bytes, share, 2*bytes) || !s.out.spend(&s.bytes, share, bytes) {
+	if s.outbox.inArrears() || !s.out.spendWhole(&a.bytes, share, 2*bytes) || !s.out.spendWhole(&s.bytes, share, bytes) {
 		s.env.Count("drop_vote_request_limit")
 		return false
 	}
@@ -66,7 +66,7 @@ func (s *server) answerPoll(from *peer.Peer, poll *wire.VoteTally, end uint64) b
 		s.outbox.relay.interest.remind(from)
 		return false
 	}
-	tally := s.window.answer(poll, end)
+	tally := s.window.shownTo(from, s.window.answer(poll, end))
 	if tally.Lap = uint8(s.window.freeLap(0)); poll.Groups != wire.AllGroups {
 		tally.Load = s.outbox.relay.load.tell()
 	}
@@ -122,7 +122,7 @@ func (s *server) sendWanted(from *peer.Peer, w *wire.VoteWant) {
 		return
 	}
 	a := s.askers.Of(from)
-	wanted := s.wanted(from, w)
+	wanted := takenBy(from, s.wanted(from, w))
 	if !s.window.narrow() { // whose wants have no filters
 		s.outbox.relay.repairs.lacked(from, wanted)
 	}

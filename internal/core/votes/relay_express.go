@@ -141,7 +141,7 @@ func (x *express) serves(p *peer.Peer) bool {
 func (x *express) send(h hop, votes []*wire.Vote) {
 	out := x.relay.out
 	votes = slices.DeleteFunc(votes, func(vote *wire.Vote) bool { return h.depth == ident.MaxDepth && vote.Voter == h.to.Key })
-	if h.depth == ident.MaxDepth {
+	if votes = takenBy(h.to, votes); h.depth == ident.MaxDepth {
 		votes = x.relay.interest.due(h.to, votes)
 	}
 	if len(votes) == 0 {
@@ -153,7 +153,7 @@ func (x *express) send(h hop, votes []*wire.Vote) {
 	}
 	var messages []wire.Message
 	for _, votes := range pack(votes) {
-		messages = append(messages, &wire.VoteExpress{Depth: h.depth, Votes: votes})
+		messages = wire.AppendCut(messages, &wire.VoteExpress{Depth: h.depth, Votes: votes})
 	}
 	out.send(h.to, rankHandoff, messages...)
 	x.env.Add("votes_expressed", len(votes))

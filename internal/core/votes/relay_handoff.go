@@ -39,6 +39,8 @@ type job struct {
 	echo  *wire.Vote // nil unless it is a pass
 	// left is when it was last queued, or zero if the delegate declined it.
 	left env.Time
+	// prolonged is how often delegates have asked for parts of it.
+	prolonged int
 }
 
 func newHandoffs(out *sender, w *window, probe func(*peer.Peer)) *handoffs {
@@ -89,7 +91,7 @@ func (h *handoffs) end(j *job) {
 func (j *job) Choose(tried []*peer.Peer) *peer.Peer {
 	h := j.all
 	if len(tried) == 0 {
-		return j.first
+		return j.able(j.first, tried)
 	}
 	last, now := tried[len(tried)-1], h.env.Now()
 	if j.own != nil && j.left > 0 {
@@ -119,7 +121,30 @@ func (j *job) Choose(tried []*peer.Peer) *peer.Peer {
 		return nil
 	}
 	h.env.Add("votes_rerouted", len(j.message.Votes))
-	return j.choose(tried)
+	return j.able(j.choose(tried), tried)
+}
+
+// able returns a delegate if it takes the job's votes, and else the next that does, or nil.
+func (j *job) able(p *peer.Peer, tried []*peer.Peer) *peer.Peer {
+	for p != nil && !takes(p, j.message.Votes) {
+		if j.choose == nil || slices.Contains(tried, p) {
+			return nil
+		}
+		tried = append(slices.Clip(tried), p)
+		p = j.choose(tried)
+	}
+	return p
+}
+
+// prolong gives a delegate that lacks parts of a handoff's vote more time, and reports whether it is owed them.
+func (h *handoffs) prolong(seq uint16, to *peer.Peer, vote *wire.Vote) bool {
+	j := h.pending[seq]
+	if j == nil || j.To() != to || j.message.Votes[0] != vote || j.prolonged == partTries {
+		return false
+	}
+	j.prolonged++
+	j.Prolong()
+	return true
 }
 
 // Send implements handoff.Work.
@@ -131,7 +156,7 @@ func (j *job) Send(to *peer.Peer, left func(bool)) {
 	}
 	m := j.message
 	m.StandIn = m.StandIn || len(j.Tried()) > 1 && j.Tried()[0].Suspect()
-	if !j.all.out.uplink.Queue(uplink.Run{To: to, Class: wire.Votes, Rank: rank, Messages: []wire.Message{&m}, Left: left}) {
+	if !j.all.out.uplink.Queue(uplink.Run{To: to, Class: wire.Votes, Rank: rank, Messages: wire.AppendCut(nil, &m), Left: left}) {
 		left(false)
 	}
 }

@@ -1,6 +1,8 @@
 package votes
 
 import (
+	"bytes"
+	"encoding/binary"
 	"iter"
 	"math"
 	"math/bits"
@@ -22,6 +24,7 @@ type slot struct {
 
 	bytes int
 	sum   wire.SlotSum // of the votes that are not withheld
+	large wire.SlotSum // of the large ones among those
 	whole wire.SlotSum // of all the votes
 	// byGroup is the parts of sum, or nil.
 	byGroup *groupSums
@@ -61,6 +64,9 @@ func (s *slot) add(v *wire.Vote) {
 // addToSum adds a vote so many times, modulo 2³².
 func (s *slot) addToSum(v *wire.Vote, times uint32) {
 	s.sum = wire.SlotSum{Count: s.sum.Count + times, Sum: s.sum.Sum + times*uint32(v.ShortID())}
+	if v.Large() {
+		s.large = wire.SlotSum{Count: s.large.Count + times, Sum: s.large.Sum + times*uint32(v.ShortID())}
+	}
 	if s.byGroup != nil {
 		s.byGroup.add(v, times)
 	}
@@ -214,6 +220,17 @@ func (s *set) find(v *wire.Vote) *wire.Vote {
 		return nil
 	}
 	return s.votes[place]
+}
+
+// findByPrefix returns a vote whose ID begins with some bytes, at least those of a short ID, or nil.
+func (s *set) findByPrefix(prefix []byte) *wire.Vote {
+	home, _ := bits.Mul64(binary.BigEndian.Uint64(prefix)*s.secret, uint64(len(s.tags)))
+	for place := int(home); s.tags[place] != 0; place = (place + 1) % len(s.tags) {
+		if bytes.HasPrefix(s.votes[place].ID[:], prefix) {
+			return s.votes[place]
+		}
+	}
+	return nil
 }
 
 func (s *set) put(v *wire.Vote) {

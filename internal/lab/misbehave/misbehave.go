@@ -95,6 +95,10 @@ func (f *Filter) withhold(m wire.Message) wire.Message {
 		}
 	case *wire.VoteBatch, *wire.VoteHandoff, *wire.VoteExpress:
 		return f.editVotes(m, func(*wire.Vote) *wire.Vote { return nil })
+	case *wire.VotePart:
+		if m.Vote.Voter != f.self {
+			return nil
+		}
 	}
 	return m
 }
@@ -123,6 +127,12 @@ func (f *Filter) alter(m wire.Message) wire.Message {
 		return f.editVotes(m, func(v *wire.Vote) *wire.Vote {
 			return &wire.Vote{Voter: v.Voter, Time: v.Time, Rank: v.Rank, Data: flipped(v.Data), Sig: v.Sig}
 		})
+	case *wire.VotePart:
+		if v := m.Vote; v.Voter != f.self {
+			altered := *m
+			altered.Vote, altered.Data = &wire.Vote{Voter: v.Voter, Rank: v.Rank, Sig: v.Sig}, flipped(m.Data)
+			return &altered
+		}
 	}
 	return m
 }

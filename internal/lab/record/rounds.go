@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
-
-// RoundVoteSize is the payload bytes of a round's vote.
-const RoundVoteSize = 128
 
 // roundMark begins a round's vote. A scheduled vote has its ID there, which is never this high.
 const roundMark = "\xff\xff\xff\xff"
@@ -41,7 +39,14 @@ type roundVote struct {
 	block Block
 }
 
-func (v *roundVote) payload() (data [RoundVoteSize]byte) {
+// roundHead is the bytes of a round's vote that are not zero.
+const roundHead = len(roundMark) + 73
+
+// zeros is what may follow those.
+var zeros [wire.MaxLargeVote]byte
+
+func (v *roundVote) payload(size int) []byte {
+	data := make([]byte, size)
 	rest := data[copy(data[:], roundMark):]
 	rest[0] = byte(v.phase)
 	binary.BigEndian.PutUint64(rest[1:], v.block.Seq)
@@ -50,14 +55,13 @@ func (v *roundVote) payload() (data [RoundVoteSize]byte) {
 	return data
 }
 
-func parseRoundVote(data []byte) (v roundVote, ok bool) {
-	if len(data) != RoundVoteSize || string(data[:len(roundMark)]) != roundMark {
+func parseRoundVote(data []byte, size int) (v roundVote, ok bool) {
+	if len(data) != size || string(data[:len(roundMark)]) != roundMark {
 		return v, false
 	}
 	rest := data[len(roundMark):]
 	v = roundVote{phase(rest[0]), Block{Seq: binary.BigEndian.Uint64(rest[1:]), Producer: ident.Key(rest[9:]), Hash: ident.Hash(rest[41:])}}
-	whole := v.payload()
-	return v, v.phase < phases && bytes.Equal(data, whole[:])
+	return v, v.phase < phases && bytes.Equal(data[roundHead:], zeros[roundHead:size])
 }
 
 // round is what one life of a validator knows of one block.
@@ -102,7 +106,7 @@ func (r *Recorder) beginRound(at time.Duration, b Block) {
 
 // tally reports whether a delivered vote is a validator's in a round, and if so counts it.
 func (r *Recorder) tally(at time.Duration, voter *ident.Key, data []byte) bool {
-	v, ok := parseRoundVote(data)
+	v, ok := parseRoundVote(data, r.schedule.RoundSize)
 	if !ok {
 		return false
 	}
@@ -134,6 +138,5 @@ func (r *Recorder) advance(at time.Duration, b Block) {
 }
 
 func (r *Recorder) vote(v roundVote) {
-	data := v.payload()
-	r.cast(data[:])
+	r.cast(v.payload(r.schedule.RoundSize))
 }

@@ -17,13 +17,13 @@ func TestAValidatorNeedsTheBlockAndTwoThirdsOfDistinctVotes(t *testing.T) {
 	}
 	r, cast := NewRecorder(0, p.Schedule()), []phase{}
 	r.PlayRounds(func(payload []byte) {
-		v, _ := parseRoundVote(payload)
+		v, _ := parseRoundVote(payload, p.RoundSize())
 		cast = append(cast, v.phase)
 	})
 	hear := func(v roundVote, voters ...int) {
 		for _, i := range voters {
-			data := v.payload()
-			r.GotVote(0, &p.Nodes[i].Key, data[:], &ident.Hash{})
+			data := v.payload(p.RoundSize())
+			r.GotVote(0, &p.Nodes[i].Key, data, &ident.Hash{})
 		}
 	}
 	want := func(commits int, votes ...phase) {

@@ -86,6 +86,7 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 		"votes.groups_read":    edit("groups_read = 1", "groups_read = 2"),
 		"votes.spread":         edit(`"0s"`, `"100ms"`),
 		"churn.per_hour":       edit("per_hour = 0", "per_hour = 500"),
+		"rounds.size":          {everyKey + "rounds = {voters = 0.5}", everyKey + "rounds = {voters = 0.5, size = 3400}"},
 		"rounds.voters":        {everyKey, everyKey + "rounds = {voters = 0.5}"},
 		"mempool.tx_size":      varies(mempool, "tx_size = 400", "tx_size = [100, 300]"),
 		"mempool.private":      varies(mempool, "private = 0", "private = 0.5"),

@@ -231,10 +231,10 @@ func TestHashesOfEveryLengthInEveryLane(t *testing.T) {
 	needKernel(t)
 	var h hasher
 	source := rand.NewChaCha8([32]byte{})
-	for size := range wire.MaxVoteSize + 1 {
+	for size := range 2 * textSize {
 		votes := make([]*wire.Vote, lanes)
 		for lane := range votes {
-			v := &wire.Vote{Data: make([]byte, (size+131*lane)%(wire.MaxVoteSize+1))}
+			v := &wire.Vote{Data: make([]byte, (size+131*lane)%(2*textSize))}
 			for _, b := range [][]byte{v.Data, v.Sig[:], v.Voter[:]} {
 				_, _ = source.Read(b)
 			}

@@ -34,18 +34,21 @@ var initialState = func() (state [8][lanes]uint64) {
 type hasher struct {
 	state [8][lanes]uint64
 	texts [lanes][textSize]byte
+	long  []byte // the text of a large vote
 }
 
-// hash returns false if a vote is too long.
-func (h *hasher) hash(domain []byte, votes []*wire.Vote) bool {
+// hash leaves the result in state.
+func (h *hasher) hash(domain []byte, votes []*wire.Vote) {
 	// active says, for each block, which lanes' messages reach it.
 	var active [textSize / sha512.BlockSize]uint64
+	var long uint // the lanes whose texts have no room
 	h.state = initialState
 	for lane, v := range votes {
 		size := 64 + v.SignedSize(domain)
 		blocks := (size + minPadding + sha512.BlockSize - 1) / sha512.BlockSize
 		if blocks > len(active) {
-			return false
+			long |= 1 << lane
+			continue
 		}
 		text := h.texts[lane][:blocks*sha512.BlockSize]
 		copy(text[:32], v.Sig[:32])
@@ -67,7 +70,12 @@ func (h *hasher) hash(domain []byte, votes []*wire.Vote) bool {
 			asm.hashBlock(&h.state, &h.texts[0][block*sha512.BlockSize], inUse)
 		}
 	}
-	return true
+	for ; long != 0; long &= long - 1 {
+		lane := bits.TrailingZeros(long)
+		v := votes[lane]
+		h.long = v.AppendSigned(append(append(h.long[:0], v.Sig[:32]...), v.Voter[:]...), domain)
+		h.setLane(lane, sha512.Sum512(h.long))
+	}
 }
 
 func (h *hasher) setLane(lane int, sum [sha512.Size]byte) {

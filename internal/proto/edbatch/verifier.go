@@ -98,14 +98,12 @@ func (w *workspace) check(cache *keyCache, p plan, domain []byte, votes []*wire.
 }
 
 // setScalars draws each vote's z, which is the scalar of its R. It adds zh to the scalar of its key, and
-// zs to that of -B. It returns false if an s is not below L, or a vote is too long.
+// zs to that of -B. It returns false if an s is not below L.
 func (w *workspace) setScalars(domain []byte, votes []*wire.Vote) bool {
 	baseScalar := w.signers.scalarOf(&minusBase)
 	for first := 0; first < len(votes); first += lanes {
 		group := votes[first:min(first+lanes, len(votes))]
-		if !w.hasher.hash(domain, group) {
-			return false
-		}
+		w.hasher.hash(domain, group)
 		for lane, v := range group {
 			s := uint256Of((*[32]byte)(v.Sig[32:]))
 			if !s.belowOrder() {

@@ -242,11 +242,14 @@ func TestTheEdgesOfZIP215(t *testing.T) {
 	}
 }
 
-func TestATooLongVoteIsLeftToTheLibrary(t *testing.T) {
+func TestLargeVotesAreVerifiedBesideSmallOnes(t *testing.T) {
 	r := newRig(t)
 	r.expect(true, smallPlan, []*wire.Vote{votetest.Signed(0, make([]byte, wire.MaxVoteSize))})
-	long := votetest.Forged(votetest.Signed(0, make([]byte, textSize)))
-	r.expect(false, smallPlan, []*wire.Vote{long})
+	for _, size := range []int{wire.MaxVoteSize + 1, textSize, wire.MaxLargeVote} {
+		long := votetest.Signed(0, make([]byte, size))
+		r.expect(true, smallPlan, append(votetest.Good(11), long))
+		r.expect(false, smallPlan, append(votetest.Good(11), votetest.Forged(long)))
+	}
 }
 
 func TestAVerdictDoesNotDependOnTheCache(t *testing.T) {

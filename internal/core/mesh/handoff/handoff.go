@@ -46,6 +46,8 @@ type Work interface {
 type attempt struct {
 	left env.Time
 	owed bool // the work has left, and no answer has come
+	// prolonged says that the answer's delay is no round trip.
+	prolonged bool
 }
 
 // Handoff follows one piece of work. The zero value is Ended. It must not be copied after Start.
@@ -160,7 +162,7 @@ func (h *Handoff) answered(from *peer.Peer) bool {
 		return false
 	}
 	h.attempts[try].owed = false
-	if slices.Index(h.tried, from) == try {
+	if slices.Index(h.tried, from) == try && !h.attempts[try].prolonged {
 		from.ObserveRTT(h.env.Now() - h.attempts[try].left)
 	}
 	return true
@@ -188,6 +190,14 @@ func (h *Handoff) Decline(from *peer.Peer) {
 func (h *Handoff) Fail() {
 	if h.state == Acked {
 		h.next()
+	}
+}
+
+// Prolong begins the wait for an ack anew, in the state Sent. It is for a delegate that has asked for a lost piece of the work.
+func (h *Handoff) Prolong() {
+	if h.state == Sent {
+		h.attempts[len(h.attempts)-1].prolonged = true
+		h.await()
 	}
 }
 

@@ -58,7 +58,7 @@ func TestAThirdOfThePowerShowsHowFarTheChainHasCome(t *testing.T) {
 	second, _ := keyOf(set.Validators[1].PubKey)
 	step := typespb.PrecommitType
 	vote := func(voter larkcast.Key, height int64, block []byte) {
-		pieces, err := encodeVote(&types.Vote{Type: step, Height: height, BlockID: types.BlockID{Hash: block}, Extension: make([]byte, 2*larkcast.MaxVoteSize)})
+		pieces, err := encodeVote(&types.Vote{Type: step, Height: height, BlockID: types.BlockID{Hash: block}, Extension: make([]byte, 2*larkcast.MaxVoteSize)}, larkcast.MaxVoteSize)
 		nodetest.Must(t, err)
 		for _, piece := range pieces {
 			c.judgeVote(larkcast.Vote{Voter: voter, Data: piece})

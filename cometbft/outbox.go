@@ -67,7 +67,7 @@ func (n *Node) castVotes(votes <-chan *types.Vote) {
 	for {
 		select {
 		case v := <-votes:
-			pieces, err := encodeVote(v)
+			pieces, err := encodeVote(v, n.lark.VoteSizeLimit())
 			n.broadcast("vote", v.Height, func() error {
 				if err != nil {
 					return err

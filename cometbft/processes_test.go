@@ -189,7 +189,7 @@ func TestAFaultyValidatorIsConvictedAndStopsNobody(t *testing.T) {
 		}
 		vote.Signature, err = validator.PrivKey.Sign(types.VoteSignBytes(testnet.ChainID, vote.ToProto()))
 		must(t, err)
-		pieces, err := cometbft.EncodeVote(vote)
+		pieces, err := cometbft.EncodeVote(vote, larkcast.MaxVoteSize)
 		must(t, err)
 		_, err = faulty.VoteAs(c.ctx, key, append(pieces, []byte("junk"))...)
 		must(t, err)

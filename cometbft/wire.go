@@ -151,19 +151,23 @@ const (
 	maxPieces   = 32
 )
 
-// piece is the data of one Larkcast vote. A CometBFT vote needs several only if it has a long extension.
+// piece is the data of one Larkcast vote. A CometBFT vote needs several only if its extension or signature takes it over max_vote_bytes.
 type piece struct {
 	index, count int
 	sum          uint32 // tells a voter's votes apart
 	data         []byte
 }
 
-func encodeVote(v *types.Vote) ([][]byte, error) {
+// encodeVote makes one piece of a vote that the network's limit covers. Any other is cut as every release does.
+func encodeVote(v *types.Vote, limit int) ([][]byte, error) {
 	whole, err := v.ToProto().Marshal()
 	if err != nil {
 		return nil, err
 	}
-	pieces := slices.Collect(slices.Chunk(whole, larkcast.MaxVoteSize-pieceHeader))
+	pieces := [][]byte{whole}
+	if pieceHeader+len(whole) > limit {
+		pieces = slices.Collect(slices.Chunk(whole, larkcast.MaxVoteSize-pieceHeader))
+	}
 	if len(pieces) > maxPieces {
 		return nil, fmt.Errorf("a vote of %d bytes is %w", len(whole), larkcast.ErrTooLarge)
 	}
@@ -175,7 +179,7 @@ func encodeVote(v *types.Vote) ([][]byte, error) {
 }
 
 func parsePiece(data []byte) (piece, error) {
-	if len(data) <= pieceHeader || data[0] >= data[1] || data[1] > maxPieces {
+	if len(data) <= pieceHeader || data[0] >= data[1] || data[1] > maxPieces || data[1] > 1 && len(data) > larkcast.MaxVoteSize {
 		return piece{}, errMalformed
 	}
 	return piece{int(data[0]), int(data[1]), binary.BigEndian.Uint32(data[2:]), data[pieceHeader:]}, nil

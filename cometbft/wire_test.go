@@ -38,9 +38,22 @@ func someVote(height int64, extension int) *types.Vote {
 }
 
 func piecesOf(t testing.TB, v *types.Vote) [][]byte {
-	pieces, err := encodeVote(v)
+	pieces, err := encodeVote(v, larkcast.MaxVoteSize)
 	nodetest.Must(t, err)
 	return pieces
+}
+
+func TestAVoteThatTheLimitCoversIsOnePiece(t *testing.T) {
+	sent := someVote(1, 5000)
+	pieces, err := encodeVote(sent, larkcast.MaxLargeVoteSize)
+	nodetest.Must(t, err)
+	v := larkcast.Vote{Voter: someVoter, Data: pieces[0]}
+	if got, _ := new(voter).add(v); len(pieces) != 1 || judgeVote(v) != larkcast.Accept || !reflect.DeepEqual(got, sent) {
+		t.Errorf("%d pieces, of which the first gives %v", len(pieces), got)
+	}
+	if pieces, err = encodeVote(sent, len(v.Data)-1); err != nil || !reflect.DeepEqual(pieces, piecesOf(t, sent)) {
+		t.Errorf("with one byte too few it makes %d pieces: %v", len(pieces), err)
+	}
 }
 
 func TestThePiecesOfSeveralVotesMayComeInAnyOrder(t *testing.T) {
@@ -64,7 +77,7 @@ func TestThePiecesOfSeveralVotesMayComeInAnyOrder(t *testing.T) {
 	if !reflect.DeepEqual(got, sent) || len(from.partial) > 0 {
 		t.Errorf("got %v, want %v", got, sent)
 	}
-	if _, err := encodeVote(someVote(1, 33_000)); !errors.Is(err, larkcast.ErrTooLarge) {
+	if _, err := encodeVote(someVote(1, 33_000), larkcast.MaxLargeVoteSize); !errors.Is(err, larkcast.ErrTooLarge) {
 		t.Errorf("a vote of too many pieces: %v", err)
 	}
 }

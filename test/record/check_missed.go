@@ -58,7 +58,7 @@ func (v *verdict) exactCounts(r *record, l *life, heard map[int][]*life) {
 			signed = c.Count
 		}
 		for serial := c.First; serial < c.First+signed; serial++ {
-			lacked += count(!slices.Contains(heard[serial], l))
+			lacked += count(l.reads(serial) && !slices.Contains(heard[serial], l))
 		}
 	}
 	if v.counts["votes told as missed, exactly"] += told; told > lacked {
@@ -81,7 +81,7 @@ func (v *verdict) lossesTold(r *record, l *life, heard map[int][]*life) {
 		covered := slices.ContainsFunc(l.Missed, func(m missedVotes) bool { return m.covers(c) })
 		unknown := slices.ContainsFunc(l.Missed, func(m missedVotes) bool { return m.Count == 0 && m.covers(c) })
 		for serial := c.First; serial < c.First+c.Accepted; serial++ {
-			wanted := !slices.Contains(judged, l.Node) || !junkVote(c.BySigner, serial)
+			wanted := l.reads(serial) && (!slices.Contains(judged, l.Node) || !junkVote(c.BySigner, serial))
 			if wanted && !slices.Contains(heard[serial], l) && survivors(heard[serial]) >= 3 {
 				silent, countable = silent+count(!covered), countable+count(covered && !unknown)
 			}

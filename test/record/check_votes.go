@@ -23,10 +23,14 @@ func (v *verdict) votes(r *record) {
 			}
 			isOwed := r.together(c.From-voteWindow, c.To+voteWindow, path(c.Node, l.Node)...)
 			for serial := c.First; serial < c.First+c.Accepted; serial++ {
+				if !l.reads(serial) {
+					continue
+				}
 				missing := !slices.Contains(heard[serial], l)
 				wanted := l.Old || !slices.Contains(judged, l.Node) || !junkVote(c.BySigner, serial)
 				owed += count(isOwed && wanted)
 				lost += count(isOwed && wanted && missing)
+				v.counts["votes owed, to readers of groups"] += count(isOwed && wanted && l.Groups != nil)
 				v.counts["votes owed, urgent"] += count(isOwed && wanted && c.Urgent)
 				known += count(missing && c.From > l.Listening+voteSlot && survivors(heard[serial]) >= 3)
 			}
@@ -35,7 +39,7 @@ func (v *verdict) votes(r *record) {
 		if lost*100 > owed {
 			v.breach("votes_lost", "node %d, started at %v, missed %d of %d votes", l.Node, l.From, lost, owed)
 		}
-		if l.To != forever || l.Old {
+		if l.To != forever || l.Old || l.Groups != nil { // a reader of groups may be told of a time, and no count
 			continue
 		}
 		v.counts["votes lost to faults"] += known
@@ -88,6 +92,8 @@ func (v *verdict) voteStreams(r *record) map[int][]*life {
 			switch {
 			case !sent:
 				v.breach("vote_invented", "node %d streamed vote %d, which was refused or never cast", l.Node, vote.Serial)
+			case !l.reads(vote.Serial):
+				v.breach("vote_group", "node %d streamed vote %d, which is of another group", l.Node, vote.Serial)
 			case vote.Unproven:
 				v.breach("vote_unproven", "node %d streamed vote %d with a false proof", l.Node, vote.Serial)
 			case slices.Contains(heard[vote.Serial], l):
@@ -115,7 +121,12 @@ func (v *verdict) waitedVotes(r *record, heard map[int][]*life) {
 				!r.parted(c.Node, l.Node, c.From, c.To)
 		})
 		for serial := c.First; serial < c.First+c.Count && !unseen; serial++ {
-			if !slices.ContainsFunc(heard[serial], func(l *life) bool { return l.Node != c.Node }) {
+			// In a partition, the peer may be one that holds the vote and does not read its group.
+			unread := r.any(c.From, c.To, func(f *fault) bool { return f.Kind == cut }) &&
+				slices.ContainsFunc(r.Lives, func(l *life) bool {
+					return !l.reads(serial) && l.From < c.To && l.To > c.From && !r.parted(c.Node, l.Node, c.From, c.To)
+				})
+			if !unread && !slices.ContainsFunc(heard[serial], func(l *life) bool { return l.Node != c.Node }) {
 				v.breach("vote_unheld", "node %d said at %v that a peer holds vote %d, which none streamed", c.Node, c.To, serial)
 			}
 		}

@@ -84,6 +84,9 @@ func (w *world) build() {
 	}
 	text := fmt.Sprintf("name = \"record\"\nconfirmations = %d\nproducers = %s\nvoters = %s\n", confirmations,
 		encode(w.keys), encode(append(each(voters, func(i int) string { return w.nodes[i].key }), w.keys[0])))
+	if *oldFlag == "" {
+		text += fmt.Sprintf("max_vote_bytes = %d\n", maxVoteBytes)
+	}
 	if w.rec.Trusted != nil {
 		text += fmt.Sprintf("trusted = %s\n", encode(each(trusted, func(i int) string { return w.nodes[i].key + "@" + endpoint(i) })))
 	} else {

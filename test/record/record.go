@@ -56,6 +56,7 @@ type life struct {
 	Events   map[string]int // the counts in its last status
 
 	Listening moment // when its stream of votes was open
+	Groups    []int  `json:",omitempty"` // that the stream names, if any
 	Votes     []heardVote
 	Missed    []missedVotes  `json:",omitempty"`
 	Messages  []heardMessage `json:",omitempty"`

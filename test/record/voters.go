@@ -14,14 +14,44 @@ import (
 	"time"
 )
 
-// voteData is the bytes of a voter's vote: up to about 300, which a reader can check by themselves.
+const (
+	maxVoteBytes = 32 << 10
+	// One vote in largeEvery is large, unless an earlier release takes part.
+	largeEvery = 17
+	groupCount = 4
+)
+
+// groupsRead has the groups of the nodes that do not read all.
+var groupsRead = map[int][]int{2: {0}, 7: {1, 3}, 8: {2}}
+
+// voteData is the bytes of a voter's vote, which a reader can check by themselves: its group, and mostly up to about 300 more.
 func voteData(voter string, serial int) []byte {
-	return bytes.Repeat(fmt.Appendf(nil, "%d %.8s ", serial, voter), 1+serial%20)
+	word := fmt.Appendf(nil, "%d %.8s ", serial, voter)
+	size := len(word) * (1 + serial%20)
+	if serial%largeEvery == 0 && *oldFlag == "" {
+		size = maxVoteBytes>>(serial/largeEvery%5) - 1
+	}
+	return append([]byte{byte(serial % groupCount)}, bytes.Repeat(word, size/len(word)+1)[:size]...)
+}
+
+// reads reports whether the life's stream is for a vote.
+func (l *life) reads(serial int) bool {
+	return l.Groups == nil || slices.Contains(l.Groups, serial%groupCount)
+}
+
+// groupsQuery returns what limits a node's streams to its groups, after another parameter.
+func (n *node) groupsQuery() (query string) {
+	if !n.old.Load() {
+		for _, group := range groupsRead[n.index] {
+			query += fmt.Sprint("&groups=", group)
+		}
+	}
+	return query
 }
 
 // serialOf returns a vote's serial number, or -1 if nobody cast those bytes with that key.
 func serialOf(vote message) (serial int) {
-	if _, err := fmt.Sscan(string(vote.Data), &serial); err != nil || serial < 0 || !bytes.Equal(vote.Data, voteData(vote.Voter, serial)) {
+	if _, err := fmt.Sscan(string(vote.Data[min(1, len(vote.Data)):min(32, len(vote.Data))]), &serial); err != nil || serial < 0 || !bytes.Equal(vote.Data, voteData(vote.Voter, serial)) {
 		return -1
 	}
 	return serial
@@ -84,7 +114,8 @@ func (w *world) proves(vote message) bool {
 func (n *node) hearVotes(alive context.Context, l *life) {
 	path := "/v1/events/votes"
 	if !l.Old {
-		path += "?signed=true"
+		path += "?signed=true" + n.groupsQuery()
+		n.w.edit(func(*record) { l.Groups = groupsRead[n.index] })
 	}
 	for name, got := range n.stream(alive, http.MethodGet, path, nil) {
 		switch name {
@@ -110,7 +141,7 @@ func (w *world) glimpse(ctx context.Context, rng *rand.Rand) {
 	for pause(ctx, upTo(rng, time.Second)) {
 		g := glimpse{Node: rng.IntN(nodeCount)}
 		short, cancel := context.WithCancel(context.Background())
-		for name, got := range w.nodes[g.Node].stream(short, http.MethodGet, "/v1/events/votes?window=true", nil) {
+		for name, got := range w.nodes[g.Node].stream(short, http.MethodGet, "/v1/events/votes?window=true"+w.nodes[g.Node].groupsQuery(), nil) {
 			switch name {
 			case "open":
 				g.From = w.now()

@@ -20,7 +20,7 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// DrawCombined returns a trial in which features meet: trusted nodes, sentries, spans, streamed and large blocks, and judges, on links
+// DrawCombined returns a trial in which features meet: trusted nodes, sentries, spans, streamed and large blocks, judges, and votes that may be large and in groups, on links
 // that are worse than the promises allow. The checker knows nothing of judges, so only the nodes' own failures count.
 func DrawCombined(seed uint64) (*Trial, error) {
 	d := drawing{&Trial{Options: sim.Options{Workers: 1, LeastStaged: 1 << 20}}, rand.New(plan.Source(seed, "combined"))}
@@ -42,6 +42,11 @@ func DrawCombined(seed uint64) (*Trial, error) {
 		if d.IntN(4) > 0 {
 			add()
 		}
+	}
+	if d.IntN(4) > 0 {
+		d.AddVotes(Full)
+		d.AddLargeVotes()
+		d.AddReaders()
 	}
 	return d.Trial, nil
 }

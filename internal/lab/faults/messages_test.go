@@ -52,6 +52,8 @@ func summary(m wire.Message) string {
 		return fmt.Sprintf("Block:%v Index:%d", m.Block, m.Index)
 	case *wire.VoteBatch:
 		return fmt.Sprintf("More:%v Answer:%v Votes:%d", m.More, m.Answer, len(m.Votes))
+	case *wire.VotePart:
+		return fmt.Sprintf("%+v Time:%d Size:%d Index:%d", m.Wrapping, m.Ref.Time, m.Size, m.Index)
 	case *wire.Digest:
 		return fmt.Sprint("Nonce:", m.Nonce)
 	case *wire.Heads:

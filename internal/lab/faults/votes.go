@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // Votes a second, from all voters together.
@@ -31,6 +32,18 @@ func (t *Trial) AddVotes(load Load) {
 	p.Votes.Phases = []plan.Phase{{From: -p.Warmup, Rate: rate}}
 	if quiet := storm + longestFault + calm; p.Duration > quiet+silence {
 		p.Votes.Phases = append(p.Votes.Phases, plan.Phase{From: quiet}, plan.Phase{From: quiet + silence, Rate: rate})
+	}
+}
+
+// maxVoteLoad is the most bytes a second of large votes, which the slowest links carry beside their blocks.
+const maxVoteLoad = 500_000
+
+// AddLargeVotes gives the votes a size that travels in parts, in half of the trials. It follows AddVotes.
+func (t *Trial) AddLargeVotes() {
+	if r, v := rand.New(plan.Source(t.Plan.Seed, "fault vote size")), &t.Plan.Votes; r.IntN(2) == 0 {
+		least := float64(wire.MaxVoteSize + 1)
+		most := min(max(maxVoteLoad/v.Phases[0].Rate, least), wire.MaxLargeVote)
+		v.Size = int(least * math.Pow(most/least, r.Float64()))
 	}
 }
 

@@ -21,7 +21,7 @@ var (
 func TestQuickVoteSchedules(t *testing.T) {
 	var all []schedule
 	for _, seed := range []uint64{26, 31, 94, 126, 178, 186, 2070} {
-		all = append(all, schedule{seed: seed, votes: true}, schedule{seed: seed, votes: true, readers: true})
+		all = append(all, schedule{seed: seed, votes: true}, schedule{seed: seed, votes: true, readers: true}, schedule{seed: seed, votes: true, readers: true, large: true})
 	}
 	sweep(t, all)
 }

@@ -162,7 +162,7 @@ func TestWideBlocksAreWrittenOnlyIfTheyAreTurnedOn(t *testing.T) {
 	if err != nil || n.HeaderVersion != block.V3 || n.MaxBlockBytes != block.MaxSize {
 		t.Fatalf("it reads as %+v, %v", n, err)
 	}
-	for _, line := range []string{"header_version = 1", "header_version = 4", "max_block_bytes = 0", "max_block_bytes = 33554433"} {
+	for _, line := range []string{"header_version = 1", "header_version = 4", "max_vote_bytes = 0", "max_vote_bytes = 32769", "max_block_bytes = 0", "max_block_bytes = 33554433"} {
 		key, _, _ := strings.Cut(line, " ")
 		if _, err := Parse(append([]byte(line+"\n"), text...)); err == nil || !strings.HasPrefix(err.Error(), key+" is") {
 			t.Errorf("%s gives %v", line, err)

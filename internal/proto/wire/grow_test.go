@@ -27,7 +27,8 @@ func unpack(t *testing.T, payload []byte) *wire.Contents {
 func everyType(t *testing.T) []wire.Message {
 	t.Helper()
 	addr := netip.MustParseAddrPort("192.0.2.1:1")
-	messages := []wire.Message{manifest, &wire.Record{Header: manifest.Proof.Header}, &wire.Pong{Observed: addr}, &wire.DialBack{Addr: addr}}
+	messages := []wire.Message{manifest, &wire.Record{Header: manifest.Proof.Header}, &wire.Pong{Observed: addr}, &wire.DialBack{Addr: addr},
+		&wire.VotePart{Size: 1100, Index: 1, Data: make([]byte, 7)}}
 	own := wire.Own()
 	for first := range 256 {
 		found := slices.ContainsFunc(messages, func(m wire.Message) bool { return m.Type() == wire.Type(first) })

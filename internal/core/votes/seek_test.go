@@ -60,6 +60,29 @@ func TestVotesThatTheirVoterGaveUpAreFetchedFromIt(t *testing.T) {
 	w.expect(w.nodes, cast, 1)
 }
 
+// A jam owes the node its last window, and a minute from there.
+func TestVotesAreSoughtFromBeforeAJamAndAfterItsFirstMinute(t *testing.T) {
+	t.Parallel()
+	for _, jam := range []time.Duration{time.Second, 2 * longestJoin} {
+		w := newWorld(t, 1, 0)
+		n := w.nodes[0]
+		w.run(retention + Window)
+		n.recovery.timer.Stop()
+		for range jam / time.Second {
+			w.run(time.Second)
+			n.do(func() { n.window.join(true, true) })
+		}
+		lost := before(n.window.now(), Window+grace) >> slotBits
+		n.do(func() {
+			n.recovery.seek(lost, lost)
+			n.window.join(true, true)
+		})
+		if !n.window.owes(lost) {
+			t.Errorf("after a jam of %v a lost slot is not owed", jam)
+		}
+	}
+}
+
 func TestOldVotesWaitForMissedBlocks(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 0)

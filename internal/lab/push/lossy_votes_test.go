@@ -11,8 +11,9 @@ import (
 )
 
 // Every path loses 30%, and five nodes vote on uplinks of 10 Mbit/s. One of them also produces, and so fetches votes late.
+// With seed 125, a jam begins at a node while it lacks votes from before its window.
 func TestVotersWithFullUplinksLoseNoVotesUnderHeavyLoss(t *testing.T) {
-	for seed := 1; seed <= 3; seed++ {
+	for _, seed := range []int{1, 2, 3, 125} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			l, lossAtEachEnd := newLAN(t, 20, seed, "duration=30s", "drain=25s", "votes.voters=1.0"), 0.163

@@ -74,6 +74,35 @@ func TestAReaderThatStallsHoldsUpNeitherVotesNorBlocks(t *testing.T) {
 	})
 }
 
+func TestLargeVotesPassThroughTheAPIUpToTheLimit(t *testing.T) {
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 1)
+		net.Network.MaxVoteBytes = larkcast.MaxLargeVoteSize
+		net.Write()
+		m := net.StartAll()[0]
+		m.Serve()
+		c, ctx, data := clientOf(t, m), nodetest.Context(t), nodetest.Random(larkcast.MaxLargeVoteSize+1)
+		if _, err := c.Cast(ctx, larkcast.Ballot{Votes: [][]byte{data}}); !errors.Is(err, larkcast.ErrTooLarge) || !strings.Contains(err.Error(), "max_vote_bytes") {
+			t.Errorf("one byte over: %v", err)
+		}
+		for _, signed := range []bool{false, true} {
+			reading, stop := context.WithCancel(ctx)
+			_ = c.Votes(reading, VoteQuery{Signed: signed}, func() {
+				_, err := c.Cast(ctx, larkcast.Ballot{Votes: [][]byte{data[1:]}})
+				must(t, err)
+			}, func(v larkcast.Vote) {
+				if stop(); !bytes.Equal(v.Data, data[1:]) {
+					t.Errorf("got %d other bytes", len(v.Data))
+				}
+			}, nil)
+			if reading.Err() == nil || ctx.Err() != nil {
+				t.Error("no vote came")
+			}
+			stop()
+		}
+	})
+}
+
 func eventsIn(text string) (events []string) {
 	_ = readEvents(strings.NewReader(text), func(name string, data []byte) error { // always ErrEnded
 		events = append(events, fmt.Sprintf("%s %s", name, data))

@@ -21,14 +21,14 @@ type readBody struct {
 	hasher *shred.Hasher
 }
 
-// opened returns the draft with the bytes that it has read as its Body, and their hasher. A Body that the caller has set takes their place.
-func (d Draft) opened() (Draft, *shred.Hasher) {
-	read := d.read
-	if d.read = (readBody{}); d.Body != nil || read.hasher == nil {
-		return d, nil
+// opened returns the draft with the bytes that it has read as its Body. One that has a Body forgets them, and their hash.
+func (d Draft) opened() Draft {
+	if d.Body != nil {
+		d.read = readBody{}
+	} else if d.read.hasher != nil {
+		d.Body, d.NoCopy = d.read.bytes, true
 	}
-	d.Body, d.NoCopy = read.bytes, true
-	return d, read.hasher
+	return d
 }
 
 // ReadDraft returns d with the next size bytes of r as its block. It hashes them while they come, so a large block is

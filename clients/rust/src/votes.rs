@@ -1,0 +1,245 @@
+//! Casting and reading votes.
+
+use std::{
+    collections::HashSet,
+    fmt, mem,
+    time::{Duration, Instant, SystemTime},
+};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use reqwest::Method;
+use serde::{Deserialize, de::IgnoredAny};
+use serde_json::json;
+
+use crate::client::{PAUSE, millis};
+use crate::encoding::{Base64, Time};
+use crate::{Client, Hash, Key, Proof, Result, Vote, events::Events};
+
+/// How far a vote's time can be from when a node takes it: 20 s back, and 5 s ahead.
+const LATEST_VOTE: Duration = Duration::from_secs(25);
+
+/// How votes are cast.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CastOptions {
+    /// One of the node's signers, in place of its own key.
+    pub voter: Option<Key>,
+    /// Consensus waits for them, so they go ahead of other votes.
+    pub urgent: bool,
+    /// Succeed only once a peer holds each, and wait so long for that. With zero, success means that they are queued.
+    pub wait: Duration,
+}
+
+/// Which votes are read.
+#[derive(Clone, Debug, Default)]
+pub struct VoteOptions {
+    /// Only those whose first byte is one of these, which spares the node the others. Empty means all.
+    pub groups: Vec<u8>,
+    /// Leave out those that are older when their turn comes, and tell them as missed.
+    pub max_age: Option<Duration>,
+}
+
+/// What a stream of votes tells.
+#[derive(Clone, Debug)]
+pub enum VoteEvent {
+    /// A vote. They come in no order.
+    Vote(Vote),
+    /// Votes that you may never get. Do not take their voters for silent: catch up in another way.
+    Missed(Missed),
+}
+
+/// Votes that a stream goes without.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct Missed {
+    /// How many.
+    pub count: Count,
+    /// They were signed at this time or later,
+    pub from: SystemTime,
+    /// and at this time or earlier.
+    pub to: SystemTime,
+    /// Why.
+    pub cause: Cause,
+}
+
+/// How many votes were missed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Count {
+    /// Just so many genuine votes.
+    Exact(u64),
+    /// An estimate, which a peer that lies can raise.
+    About(u64),
+    /// Any number, or none.
+    Unknown,
+}
+
+/// Why votes were missed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum Cause {
+    /// You fell both 32,768 votes and 5 s behind.
+    SlowReader,
+    /// They were older than [`VoteOptions::max_age`].
+    MaxAge,
+    /// Your judge gave no verdict in time.
+    Deferred,
+    /// They never reached the node.
+    Lost,
+    /// No peer has shown the node what was cast then.
+    Unknown,
+    /// The connection to the node broke, as at its restart. The new one begins 5 s back, so often none is lost.
+    Disconnected,
+    /// A cause of a later release.
+    #[serde(other)]
+    Other,
+}
+
+/// Votes without repeats, across restarts of the node. No loss is silent.
+pub struct Votes(stream::BoxStream<'static, Result<VoteEvent>>);
+
+impl Client {
+    /// Casts one vote, or many in order.
+    ///
+    /// It never tries again, since the same data cast twice is two votes. After a refusal,
+    /// [`Refusal::accepted`](crate::Refusal::accepted) says how many were taken.
+    pub async fn cast(&self, votes: impl IntoIterator<Item: Into<Bytes>>, options: CastOptions) -> Result<()> {
+        let votes: Vec<_> = votes.into_iter().map(|data| Base64(data.into())).collect();
+        let request = self
+            .request(Method::POST, &["votes", "batch"])
+            .query(&[("voter", options.voter)])
+            .query(&[("urgent", options.urgent)])
+            .query(&[("wait", millis(options.wait))])
+            .json(&json!({ "votes": votes }));
+        self.call(request, options.wait).await.map(|IgnoredAny| ())
+    }
+
+    /// Reads votes, the node's own included, from 5 s ago on. So a quick restart of your program loses none.
+    ///
+    /// This fails if the node is down. From then on the stream reconnects by itself.
+    pub async fn votes(&self, options: VoteOptions) -> Result<Votes> {
+        let heard = SystemTime::now();
+        let events = Some(connect(self, &options).await?);
+        let reader = Reader { node: self.clone(), options, events, heard, seen: Seen::new() };
+        let all = stream::unfold(reader, |mut reader| async { Some((reader.next().await, reader)) });
+        Ok(Votes(all.boxed()))
+    }
+}
+
+impl Votes {
+    /// Waits for the next event, also while the node is down. It is cancel safe. After an error another call tries again.
+    pub async fn next(&mut self) -> Result<VoteEvent> {
+        self.0.next().await.expect("the stream has no end")
+    }
+}
+
+impl fmt::Debug for Votes {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("Votes").finish_non_exhaustive()
+    }
+}
+
+async fn connect(node: &Client, options: &VoteOptions) -> Result<Events> {
+    let groups: Vec<_> = options.groups.iter().map(u8::to_string).collect();
+    let request = node
+        .request(Method::GET, &["events", "votes"])
+        .query(&[("window", true), ("signed", true)])
+        .query(&[("max_age", options.max_age.map(millis))])
+        .query(&[("groups", (!groups.is_empty()).then(|| groups.join(",")))]);
+    Events::open(node, request).await
+}
+
+struct Reader {
+    node: Client,
+    options: VoteOptions,
+    events: Option<Events>,
+    /// When the stream was opened, or the time of its last vote. Unlike the clock, that allows for a reader that lags.
+    heard: SystemTime,
+    seen: Seen,
+}
+
+#[derive(Deserialize)]
+struct VoteData {
+    voter: Key,
+    id: Hash,
+    data: Base64,
+    time: Time,
+    signed: Base64,
+    signature: Base64,
+}
+
+#[derive(Deserialize)]
+struct MissedData {
+    count: u64,
+    exact: bool,
+    from: Time,
+    to: Time,
+    cause: Cause,
+}
+
+impl Reader {
+    async fn next(&mut self) -> Result<VoteEvent> {
+        loop {
+            let cause = match self.read().await {
+                Ok(Some(event)) => return Ok(event),
+                Ok(None) => continue,
+                Err(cause) => cause,
+            };
+            self.events = None;
+            if !cause.is_transient() {
+                return Err(cause);
+            }
+            log::warn!("reading votes again: {cause}");
+        }
+    }
+
+    async fn read(&mut self) -> Result<Option<VoteEvent>> {
+        let Some(events) = &mut self.events else {
+            tokio::time::sleep(PAUSE).await;
+            self.events = Some(connect(&self.node, &self.options).await?);
+            let to = SystemTime::now();
+            let from = mem::replace(&mut self.heard, to).min(to) - LATEST_VOTE;
+            return Ok(Some(VoteEvent::Missed(Missed { count: Count::Unknown, from, to, cause: Cause::Disconnected })));
+        };
+        let (name, data) = events.next().await?;
+        Ok(match name.as_str() {
+            "vote" => {
+                let VoteData { voter, id, data, time: Time(time), signed, signature } = serde_json::from_str(&data)?;
+                self.heard = time;
+                let vote = Vote { proof: Proof::new(voter, signed.0, signature.0), id, time, data: data.0 };
+                self.seen.insert(id).then_some(VoteEvent::Vote(vote))
+            }
+            "missed" => {
+                let MissedData { count, exact, from: Time(from), to: Time(to), cause } = serde_json::from_str(&data)?;
+                let count = match (count, exact) {
+                    (_, true) => Count::Exact(count),
+                    (0, false) => Count::Unknown,
+                    (_, false) => Count::About(count),
+                };
+                Some(VoteEvent::Missed(Missed { count, from, to, cause }))
+            }
+            _ => None,
+        })
+    }
+}
+
+/// The IDs of at least the last [`LATEST_VOTE`], which a new connection may repeat.
+struct Seen {
+    newer: HashSet<Hash>,
+    older: HashSet<Hash>,
+    turned: Instant,
+}
+
+impl Seen {
+    fn new() -> Self {
+        Self { newer: HashSet::new(), older: HashSet::new(), turned: Instant::now() }
+    }
+
+    /// Reports whether the ID is new.
+    fn insert(&mut self, id: Hash) -> bool {
+        if self.turned.elapsed() > LATEST_VOTE {
+            (self.older, self.turned) = (mem::take(&mut self.newer), Instant::now());
+        }
+        !self.older.contains(&id) && self.newer.insert(id)
+    }
+}

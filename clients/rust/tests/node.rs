@@ -65,6 +65,22 @@ async fn vote(votes: &mut Votes) -> Vote {
     }
 }
 
+/// Casts again and again, since a busy machine may refuse or lose a vote.
+async fn vote_until_read(node: &Client, voter: Key, data: Vec<Bytes>, votes: &mut Votes) -> Vote {
+    let options = CastOptions { voter: Some(voter), urgent: true, wait: Duration::ZERO };
+    soon("a vote", async {
+        loop {
+            if let Err(cause) = node.cast(data.clone(), options).await {
+                assert!(cause.is_transient(), "{cause}");
+            }
+            if let Ok(vote) = tokio::time::timeout(Duration::from_secs(1), vote(votes)).await {
+                break vote;
+            }
+        }
+    })
+    .await
+}
+
 #[tokio::test]
 async fn each_block_comes_once_through_kills_of_the_node_and_cancelled_reads() {
     const BLOCKS: u64 = 150;
@@ -301,16 +317,9 @@ async fn an_application_judges_signs_and_serves() {
     assert_eq!(block(&mut blocks, &mut stored).await.id, good);
 
     let mut votes = judge.client.votes(VoteOptions::default()).await.unwrap();
-    let options = CastOptions { voter: Some(key), urgent: true, wait: Duration::ZERO };
-    soon("a vote", async {
-        loop {
-            drop(signer.client.cast([&b"\xffbad"[..], b"good"], options).await);
-            if let Ok(vote) = tokio::time::timeout(Duration::from_secs(1), vote(&mut votes)).await {
-                break assert_eq!(vote.proof().verify(Network::NAME).unwrap().data(), "good");
-            }
-        }
-    })
-    .await;
+    let vote =
+        vote_until_read(&signer.client, key, vec![Bytes::from(&b"\xffbad"[..]), "good".into()], &mut votes).await;
+    assert_eq!(vote.proof().verify(Network::NAME).unwrap().data(), "good");
 
     until("a provider", async || signer.client.providers("shout").await.unwrap().contains(&judge.key)).await;
     assert_eq!(signer.client.ask(judge.key, "shout", "hi", HANG).await.unwrap(), format!("HI {}", signer.key));
@@ -319,6 +328,31 @@ async fn an_application_judges_signs_and_serves() {
     let other_use = serde_json::json!({ "key": key, "messages": ["cGF5IG1l"] });
     let http = reqwest::Client::builder().unix_socket(socket).build().unwrap();
     assert_eq!(http.post("http://app/v1/sign").json(&other_use).send().await.unwrap().status(), 403);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_largest_votes_are_signed_judged_and_proved() {
+    let (network, secret) = (Network::new(), SecretKey::from_seed([6; 32]));
+    let (mut signer, mut judge, key) = (network.node("a"), network.node("b"), secret.public());
+    let (socket, data) = (network.path("app.sock"), Bytes::from(Hash::of("vote").0.repeat(1024)));
+    network.write(&[key], "confirmations = 1\nmax_vote_bytes = 32768");
+    signer.call_application(&socket, &[], Some(key));
+    judge.call_application(&socket, &["judge-votes"], None);
+    let application = Application::new()
+        .signer(secret)
+        .judge_votes(|vote| ready(if vote.data.len() == 32 << 10 { Verdict::Accept } else { Verdict::Reject }));
+    tokio::spawn(application.listen(&socket).unwrap());
+    start(&mut [&mut signer, &mut judge]).await;
+    let mut votes = judge.client.votes(VoteOptions::default()).await.unwrap();
+    let vote = vote_until_read(&signer.client, key, vec![data.clone()], &mut votes).await;
+    assert!(vote.data() == &data && vote.proof().verify(Network::NAME) == Ok(vote));
+
+    // The largest request that a judge can get.
+    let one = serde_json::json!({ "voter": key, "id": Hash::of(""), "data": "AAAA".repeat(10_922) + "AAA=" });
+    let http = reqwest::Client::builder().unix_socket(socket).build().unwrap();
+    let request = http.post("http://app/v1/judge/votes").json(&serde_json::json!({ "votes": vec![one; 64] }));
+    let answer: serde_json::Value = request.send().await.unwrap().json().await.unwrap();
+    assert_eq!(answer, serde_json::json!({ "verdicts": vec!["accept"; 64] }));
 }
 
 #[tokio::test]

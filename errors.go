@@ -11,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/host/driver"
 	"github.com/larkcast/larkcast/internal/host/health"
+	"github.com/larkcast/larkcast/internal/host/topics"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/storage/answers"
 	"github.com/larkcast/larkcast/internal/storage/consumer"
@@ -30,6 +31,8 @@ var (
 	// ErrUnacknowledged means that a vote, a post or the last bytes of a stream were accepted, and no peer was seen to hold them before the wait or the node ended.
 	// It may have spread all the same. Casting a vote's data again makes a second vote.
 	ErrUnacknowledged = errors.New("no peer has shown that it holds the vote, which may or may not have spread")
+	// ErrNoSubscriber means that a post had nowhere to go. Nothing was queued.
+	ErrNoSubscriber = topics.ErrNoSubscriber
 	// ErrUnavailable means that a block exists, and the node is still fetching it.
 	ErrUnavailable = errors.New("the block is being fetched from peers")
 	// ErrSigner means that one of [Config.Signers] gave an error or a false signature. Nothing was sent.

@@ -71,6 +71,8 @@ type CatchUpStatus struct {
 
 // PeerStatus describes the routing table.
 type PeerStatus struct {
+	// StreamConnections counts the connections of streams and topics, in both directions.
+	StreamConnections int `json:"stream_connections"`
 	// Connected counts sessions, Contacts those of them in the table, and Silent the contacts that
 	// have missed an answer.
 	Connected int `json:"connected"`

@@ -5,13 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
+	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
 	"github.com/larkcast/larkcast/internal/host/health"
 	"github.com/larkcast/larkcast/internal/host/topics"
 )
 
 // MaxMessageSize is the most bytes in a message on a topic.
 const MaxMessageSize = topics.MaxMessage
+
+// MaxTopics is how many topics a node subscribes to at once. It can post on as many others.
+const MaxTopics = topics.MaxTopics
 
 // Message is what was posted on a topic. Its ID is the SHA-256 of its Data, which may be kept but never changed.
 // From is the neighbour that passed it on, or this node for its own post, and says nothing of the author.
@@ -55,7 +60,9 @@ func unsentPosts(count int) error {
 }
 
 // Post queues copies of messages for a topic's subscribers. The node need not be listed, ready or subscribed, and does not
-// judge them. It waits while the queue is full: if ctx ends first, the error is also [ErrBusy]. Equal bytes are one
+// judge them. It waits for up to 10 s until it has a link with a subscriber, or is one that others can dial. If it has none
+// by then, or when ctx ends, the error is [ErrNoSubscriber]. With no messages it does only that, which spares a later post the search.
+// It then waits while the queue is full: if ctx ends first, the error is also [ErrBusy]. Equal bytes are one
 // message, so it is safe to post all of them again. Delivery is best effort, and in no order.
 func (n *Node) Post(ctx context.Context, topic string, messages ...[]byte) error {
 	if err := topics.CheckName(topic); err != nil {
@@ -68,11 +75,37 @@ func (n *Node) Post(ctx context.Context, topic string, messages ...[]byte) error
 			return errorOf(ErrTooLarge, "message %d of %d has %d bytes, and %d are allowed", i+1, len(messages), len(data), MaxMessageSize)
 		}
 	}
+	if err := n.topics.Reach(ctx, topic); errors.Is(err, ErrNoSubscriber) {
+		return explained{fmt.Errorf("%w %s, so nothing was posted. %s", err, topic, n.topicAdvice()), cmp.Or(ctx.Err(), err)}
+	} else if errors.Is(err, topics.ErrTooMany) {
+		return explained{err, ErrBusy}
+	} else if err != nil {
+		return err
+	}
 	queued, err := n.topics.Post(ctx, topic, messages)
 	if err != nil && !errors.Is(err, ErrClosed) {
 		return explained{fmt.Errorf("the node had room for %d of %d messages: %w", queued, len(messages), err), ErrBusy}
 	}
 	return err
+}
+
+func (n *Node) topicAdvice() string {
+	if len(n.config.Sentries) > 0 {
+		return "A node behind sentries reaches a topic only through one that subscribes: run larkcast topic subscribe on each."
+	}
+	return "Check the name, and that a node which this one can dial subscribes."
+}
+
+// topicNotes tells of the topics whose posts have nowhere to go.
+func (n *Node) topicNotes() []Note {
+	const named = 8
+	names := n.topics.Stranded()
+	if len(names) == 0 {
+		return nil
+	} else if len(names) > named {
+		names = append(names[:named], fmt.Sprintf("and %d more", len(names)-named))
+	}
+	return []Note{{"no_subscriber", fmt.Sprintf("The node has found no subscriber of %s, so its posts there reach nobody. %s", strings.Join(names, ", "), n.topicAdvice())}}
 }
 
 // MessageStream delivers a topic's accepted messages. It is for one goroutine.
@@ -116,7 +149,12 @@ func (s *MessageStream) Close() { s.reader.Close() }
 func (n *Node) newTopics() *topics.Host {
 	host := topics.New(topics.Config{
 		Self: n.key, Listen: n.streams.Listen, Providers: n.findProviders, Count: n.streams.Count, Accepted: n.poolMessage,
-		Parallel: cmp.Or(n.config.Judges.Parallel, DefaultJudgeParallel),
+		Parallel:       cmp.Or(n.config.Judges.Parallel, DefaultJudgeParallel),
+		BehindSentries: len(n.config.Sentries) > 0,
+		BehindNAT: func() (is bool) {
+			_ = n.driver.Do(func() { is = n.core.Overlay.Status().Reach == overlay.ReachNAT }) // the post of a stopped node fails anyway
+			return is
+		},
 		Dial: func(ctx context.Context, peer Key, service string) (topics.Conn, error) {
 			return n.streams.Dial(ctx, peer, service)
 		},

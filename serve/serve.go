@@ -17,6 +17,7 @@ import (
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
 	"github.com/larkcast/larkcast/internal/service/metrics"
+	"github.com/larkcast/larkcast/internal/service/subscriptions"
 )
 
 // stopPatience is how long requests get to finish once the server is closed.
@@ -30,6 +31,10 @@ type Config struct {
 	Metrics string
 	// Pprof adds Go's profiler to the API.
 	Pprof bool
+	// Topics are subscribed to at the start, besides those that the API's callers have subscribed to and not left.
+	Topics []string
+	// TopicConfig gives the settings for all of those. With nil they have no judge.
+	TopicConfig func(topic string) larkcast.TopicConfig
 	// OtherFiles is how many files and connections the rest of the program may have open. The listeners leave that many
 	// of the process's limit, besides what the node needs.
 	OtherFiles uint
@@ -59,9 +64,13 @@ func Start(node *larkcast.Node, c Config) (*Server, error) {
 		other.Close()
 		return nil, fmt.Errorf("%w: the node's API is served already", larkcast.ErrInvalid)
 	}
+	topics, err := subscriptions.Open(node, c.Topics, c.TopicConfig)
+	if err != nil {
+		return nil, err
+	}
 	s := &Server{log: cmp.Or(c.Logger, slog.New(slog.DiscardHandler))}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
-	api := httpapi.New(node, httpapi.Options{Metrics: metrics.Handler(node), Pprof: c.Pprof})
+	api := httpapi.New(node, httpapi.Options{Metrics: metrics.Handler(node), Pprof: c.Pprof, Subscriptions: topics})
 	if err := s.open(c, node.DataDir(), api); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}

@@ -31,6 +31,7 @@ type commands struct {
 	Publish publishCommand `cmd:"" help:"Publish a block through the node. Exits 3 if it is still pending."`
 	Follow  followCommand  `cmd:"" help:"Print one JSON line for each delivered block."`
 	Votes   votesCommand   `cmd:"" help:"Print one JSON line for each vote, and for each report of missed ones."`
+	Topic   topicCommands  `cmd:"" help:"Subscribe to topics, leave them, post and read."`
 	Status  statusCommand  `cmd:"" help:"Show readiness, heads, peers and traffic."`
 	Peers   peersCommand   `cmd:"" help:"List the nodes that this one has a session with."`
 	Ban     banCommand     `cmd:"" help:"End the session with a peer, and refuse new ones for a time."`

@@ -16,6 +16,9 @@ import (
 	"github.com/larkcast/larkcast/internal/service/requests"
 )
 
+// judgedTopics is how many topics can have all their requests with the judge at once.
+const judgedTopics = 16
+
 // Sidecar is the flags by which a node calls its application.
 type Sidecar struct {
 	JudgeBlocks   string `env:"LARKCAST_JUDGE_BLOCKS" toml:"judge_blocks" placeholder:"ADDRESS" help:"Ask the application at unix:PATH about each block before it is relayed."`
@@ -31,8 +34,8 @@ type Sidecar struct {
 	Services []string `env:"LARKCAST_SERVICES" toml:"services" placeholder:"NAME" help:"Offer these services to other nodes. Repeatable."`
 	Serve    string   `env:"LARKCAST_SERVE" toml:"serve" placeholder:"ADDRESS" help:"Have their requests answered by the program at unix:PATH."`
 
-	Topics      []string `env:"LARKCAST_TOPICS" toml:"topics" placeholder:"NAME" help:"Subscribe to these topics. Repeatable."`
-	JudgeTopics string   `env:"LARKCAST_JUDGE_TOPICS" toml:"judge_topics" placeholder:"ADDRESS" help:"Ask the application at unix:PATH about each of their messages before it is passed on."`
+	Topics      []string `env:"LARKCAST_TOPICS" toml:"topics" placeholder:"NAME" help:"Subscribe to these topics, besides those of the command topic subscribe. Repeatable."`
+	JudgeTopics string   `env:"LARKCAST_JUDGE_TOPICS" toml:"judge_topics" placeholder:"ADDRESS" help:"Ask the application at unix:PATH about each message of any topic before it is passed on."`
 
 	TrustLocalUsers bool `env:"LARKCAST_TRUST_LOCAL_USERS" toml:"trust_local_users" help:"Take a loopback IP:PORT for those addresses too. Any user of this machine can then have the signer sign, or pose as your program."`
 }
@@ -63,16 +66,9 @@ func (s *Sidecar) configure(d *daemon.Config) (connections int, err error) {
 	if judge := at("judge_votes", s.JudgeVotes, c.Judges.Parallel); judge != nil {
 		c.Judges.Votes = judge.JudgeVotes
 	}
-	if s.JudgeTopics != "" && len(s.Topics) == 0 {
-		return 0, errors.New("judge_topics has nothing to judge: give topics too")
-	}
-	d.Topics = map[string]larkcast.TopicConfig{}
-	for _, name := range s.Topics {
-		var topic larkcast.TopicConfig
-		if judge := at("judge_topics", s.JudgeTopics, c.Judges.Parallel); judge != nil {
-			topic.Judge = judge.TopicJudge(name)
-		}
-		d.Topics[name] = topic
+	d.Topics = s.Topics
+	if judge := at("judge_topics", s.JudgeTopics, judgedTopics*c.Judges.Parallel); judge != nil {
+		d.TopicConfig = func(topic string) larkcast.TopicConfig { return larkcast.TopicConfig{Judge: judge.TopicJudge(topic)} }
 	}
 	if (s.Serve != "") != (len(s.Services) > 0) {
 		return 0, errors.New("services and serve go together: give both, or neither")

@@ -27,8 +27,10 @@ const (
 	holders = 8
 	// A provider tells them after firstPause, and then at doubling pauses of up to renewEvery, since a young node knows little.
 	firstPause, renewEvery = time.Second, 10 * time.Minute
+	// With over fewOffers services those pauses are longer in proportion, and only so many lookups run at once.
+	fewOffers = 16
 	// One peer is heard at peerRate messages a second, after peerBurst. All answers take answerShare of the uplink.
-	peerRate, peerBurst      = 5, 128
+	peerRate, peerBurst      = 20, 1024
 	answerShare, answerBurst = 0.02, 32 << 10
 )
 
@@ -50,6 +52,8 @@ type Directory struct {
 	offers   []*offer
 	records  records
 	searches int
+	lookups  int       // for announcements and withdrawals
+	waiting  []*notice // for one of those, each service once
 	requests peer.Slot[env.Bucket]
 	answers  env.Bucket
 }
@@ -62,6 +66,12 @@ type offer struct {
 	watch   *watch
 }
 
+// notice is what a service's holders are to be told.
+type notice struct {
+	service uint64
+	tell    func(holders []*peer.Peer)
+}
+
 // New returns a directory that offers nothing.
 func New(c Config) *Directory { return &Directory{Config: c} }
 
@@ -71,7 +81,7 @@ func hash(service string) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// Offer sets the services that this node offers. Records of any other expire in their time.
+// Offer sets the services that this node offers. It withdraws any other.
 func (d *Directory) Offer(services []string) {
 	var offers []*offer
 	for _, name := range services {
@@ -85,6 +95,9 @@ func (d *Directory) Offer(services []string) {
 	for _, o := range d.offers {
 		if !slices.Contains(offers, o) {
 			o.timer.Stop()
+			if o.watch != nil {
+				d.notify(o.service, func(found []*peer.Peer) { d.withdraw(o.service, found) })
+			}
 			o.watch = nil
 		}
 	}
@@ -109,16 +122,53 @@ func (d *Directory) announce(o *offer) {
 		o.timer.Reset(firstPause)
 		return
 	}
-	o.timer.Reset(o.pause - time.Duration(d.Env.Rand.Int64N(int64(o.pause/4))))
+	pause := min(o.pause*time.Duration(max(len(d.offers), fewOffers))/fewOffers, renewEvery)
+	o.timer.Reset(pause - time.Duration(d.Env.Rand.Int64N(int64(pause/4))))
 	o.pause = min(2*o.pause, renewEvery)
 	w := &watch{Directory: d, offer: o}
 	o.watch = w
-	d.Overlay.Lookup(o.service, holders, func(found []*peer.Peer) {
+	d.notify(o.service, func(found []*peer.Peer) {
+		if d.offerOf(o.service) != o {
+			return
+		}
 		for _, p := range found {
 			d.Uplink.Send(p, wire.Control, &wire.Provide{Service: o.service})
 			w.holders = append(w.holders, p.Key)
 		}
 		w.rest()
+	})
+}
+
+// withdraw keeps searches from finding a service that the node has left. Holders of 977975b4 let the record expire.
+func (d *Directory) withdraw(service uint64, from []*peer.Peer) {
+	for _, p := range from {
+		if d.offerOf(service) == nil && p.Abilities.Reads(wire.TypeWithdraw) {
+			d.Uplink.Send(p, wire.Control, &wire.Withdraw{Service: service})
+		}
+	}
+}
+
+// notify finds a service's holders in its turn. It replaces an earlier notice that still waits.
+func (d *Directory) notify(service uint64, tell func([]*peer.Peer)) {
+	if i := slices.IndexFunc(d.waiting, func(n *notice) bool { return n.service == service }); i >= 0 {
+		d.waiting[i].tell = tell
+		return
+	}
+	d.waiting = append(d.waiting, &notice{service, tell})
+	d.nextLookup()
+}
+
+func (d *Directory) nextLookup() {
+	if d.lookups == fewOffers || len(d.waiting) == 0 {
+		return
+	}
+	n := d.waiting[0]
+	d.waiting = slices.Delete(d.waiting, 0, 1)
+	d.lookups++
+	d.Overlay.Lookup(n.service, holders, func(found []*peer.Peer) {
+		d.lookups--
+		n.tell(found)
+		d.nextLookup()
 	})
 }
 
@@ -128,6 +178,10 @@ func (d *Directory) Handle(from *peer.Peer, m wire.Message) {
 	case *wire.Provide:
 		if d.afford(from) && !d.records.add(record{m.Service, from.Key, d.Overlay.OriginOf(from), d.Env.Now()}) {
 			d.Env.Count("drop_provider_record")
+		}
+	case *wire.Withdraw:
+		if d.afford(from) {
+			d.records.withdraw(m.Service, from.Key)
 		}
 	case *wire.FindProviders:
 		if d.afford(from) {

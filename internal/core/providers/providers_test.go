@@ -155,7 +155,7 @@ func TestAFloodOfQuestionsGetsFewAnswers(t *testing.T) {
 
 // FuzzHandle gives one message to a node that is searching, as an answer too. The search must still end, once.
 func FuzzHandle(f *testing.F) {
-	for _, m := range []wire.Message{&wire.Provide{}, &wire.FindProviders{}, &wire.Providers{Self: true, Keys: make([]ident.Key, 3)}, &wire.Providers{Keys: make([]ident.Key, 30)}} {
+	for _, m := range []wire.Message{&wire.Provide{}, &wire.Withdraw{}, &wire.FindProviders{}, &wire.Providers{Self: true, Keys: make([]ident.Key, 3)}, &wire.Providers{Keys: make([]ident.Key, 30)}} {
 		f.Add(wire.Append(nil, m))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -66,6 +66,13 @@ func surplus(among []*list.Element, newcomer overlay.Origin) *list.Element {
 	return slices.MaxFunc(among, func(a, b *list.Element) int { return count[a.Value.(record).origin] - count[b.Value.(record).origin] })
 }
 
+func (s *records) withdraw(service uint64, key ident.Key) {
+	others := s.byService[service]
+	if i := slices.IndexFunc(others, func(e *list.Element) bool { return e.Value.(record).key == key }); i >= 0 {
+		s.remove(others[i])
+	}
+}
+
 // of returns the providers of a service.
 func (s *records) of(service uint64, now env.Time) (keys []ident.Key) {
 	s.expire(now)

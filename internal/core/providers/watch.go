@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A holder is asked every watchEvery, which keeps their session. It is asked less often if all of a node's services would take half of peerRate.
-	watchEvery = 3 * time.Second
+	// A holder is asked every watchEvery, which keeps their session. It is asked less often if all of a node's services would be under watchesApart apart.
+	watchEvery, watchesApart = 3 * time.Second, 400 * time.Millisecond
 	// A full answer names one in four of the most records. After maxMisses, this node's has probably given way.
 	maxMisses = 2 * serviceRecords / wire.MaxProviders
 )
@@ -32,7 +32,7 @@ func (w *watch) current() bool { return w.offer.watch == w }
 
 func (w *watch) rest() {
 	if len(w.holders) > 0 && w.misses < maxMisses {
-		w.Env.After(max(watchEvery, time.Duration(len(w.offers))*2*time.Second/peerRate), w.look)
+		w.Env.After(max(watchEvery, time.Duration(len(w.offers))*watchesApart), w.look)
 	}
 }
 

@@ -55,7 +55,8 @@ func (h *Host) remoteOf(p *tunnel.Path) *remote {
 // Deliver implements tunnel.Host.
 func (h *Host) Deliver(from *tunnel.Path, data []byte) tunnel.Fate {
 	const typeBits, initial = 0xb0, 0x80 // of the first byte, in QUIC 1
-	opens := len(data) == wire.MaxPacket && data[0]&typeBits == initial
+	shares := len(data) == wire.MaxPacket && opensShared(data)
+	opens := shares || len(data) == wire.MaxPacket && data[0]&typeBits == initial
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if opens && len(h.config.Expected) > 0 && h.startAccepting() != nil {
@@ -67,8 +68,12 @@ func (h *Host) Deliver(from *tunnel.Path, data []byte) tunnel.Fate {
 	case !h.reading: // or else a connection that is unknown here is owed a stateless reset
 		return tunnel.Dropped
 	}
+	p := packet{h.remoteOf(from), data}
+	if shares {
+		p.from = sharing{h.remoteOf(from)}
+	}
 	select {
-	case h.carrier.in <- packet{h.remoteOf(from), data}:
+	case h.carrier.in <- p:
 		return tunnel.Taken
 	default:
 		return tunnel.Dropped
@@ -120,7 +125,7 @@ func (h *Host) Closed(p *tunnel.Path) {
 }
 
 type packet struct {
-	from *remote
+	from net.Addr
 	data []byte
 }
 
@@ -249,7 +254,7 @@ func (c *carrier) ReadFrom(b []byte) (int, net.Addr, error) {
 
 // WriteTo implements net.PacketConn.
 func (c *carrier) WriteTo(b []byte, addr net.Addr) (int, error) {
-	to, m := addr.(*remote), &wire.Packet{Data: bytes.Clone(b)}
+	to, m := remoteAt(addr), &wire.Packet{Data: bytes.Clone(b)}
 	c.host.mu.Lock()
 	defer c.host.mu.Unlock()
 	for to.unsent >= peerQueue && c.carries(to) {

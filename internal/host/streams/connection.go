@@ -25,13 +25,13 @@ const (
 	lingerFor = 5 * time.Minute
 )
 
-// connection is one service of one peer, from either end. The host's mutex guards what changes.
+// connection is one service of one peer, or all that are apart, from either end. The host's mutex guards what changes.
 type connection struct {
 	*quic.Conn
 	host    *Host
 	remote  *remote
 	meter   *meter
-	pool    string
+	pool    pool
 	ending  bool // which its context shows only when the last packets have left
 	gone    bool // it has ended, and Flush no longer sees it
 	corked  bool

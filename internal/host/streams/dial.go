@@ -32,7 +32,7 @@ var (
 
 type target struct {
 	peer    ident.Key
-	service string
+	service string // or sharedProtocol
 }
 
 // attempt is the making of a connection, which all dials to a target share. The other fields are valid once done is closed.
@@ -46,8 +46,16 @@ type attempt struct {
 func (h *Host) Dial(ctx context.Context, peer ident.Key, service string) (*Stream, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, DialLimit, errSilent)
 	defer cancel()
+	to, name := target{peer, service}, ""
+	if h.apart(service) {
+		if r, err := h.reach(ctx, peer); err != nil {
+			return nil, err
+		} else if r.Shares {
+			to.service, name = sharedProtocol, service
+		}
+	}
 	for retried := false; ; retried = true {
-		a, reused, err := h.attemptFor(target{peer, service})
+		a, reused, err := h.attemptFor(to)
 		if err != nil {
 			return nil, err
 		}
@@ -59,7 +67,7 @@ func (h *Host) Dial(ctx context.Context, peer ident.Key, service string) (*Strea
 		if a.err != nil {
 			return nil, a.err
 		}
-		s, err := a.connection.open(ctx)
+		s, err := a.connection.open(ctx, name)
 		// A connection may have ended unnoticed, as when the peer has restarted.
 		if err == nil || retried || !reused || !a.connection.hasEnded() {
 			return s, err
@@ -88,10 +96,10 @@ func (h *Host) attemptFor(to target) (a *attempt, reused bool, err error) {
 }
 
 // makeRoom reports whether a pool has room for one more dialed connection, for which it may close an idle one. The caller holds mu.
-func (h *Host) makeRoom(pool string) bool {
+func (h *Host) makeRoom(in pool) bool {
 	count, targets := 0, map[*connection]target{}
 	for to, a := range h.dialed {
-		if h.poolOf(to.service) == pool {
+		if h.poolOf(to.service) == in {
 			if count++; a.connection != nil {
 				targets[a.connection] = to
 			}
@@ -102,7 +110,11 @@ func (h *Host) makeRoom(pool string) bool {
 	}
 	// Failing that, one goes that only its peer holds. Strangers could otherwise stop all of this node's dials.
 	all := slices.Collect(maps.Keys(targets))
-	idle := cmp.Or(leastUsed(all, (*connection).idle), leastUsed(all, func(c *connection) bool { return c.streams == 0 }))
+	idle := leastUsed(all, (*connection).idle)
+	if idle == nil && count < most[in].dialed {
+		return true
+	}
+	idle = cmp.Or(idle, leastUsed(all, func(c *connection) bool { return c.streams == 0 }))
 	if idle != nil {
 		delete(h.dialed, targets[idle])
 		h.evict(idle)
@@ -128,7 +140,7 @@ func (h *Host) connect(a *attempt, to target) {
 	defer cancel()
 	began := time.Now()
 	r, conn, err := h.reachAndShake(ctx, a, to)
-	for errors.Is(err, errRefused) && h.poolOf(to.service) == "" && time.Since(began) < refusedWait {
+	for errors.Is(err, errRefused) && h.poolOf(to.service) == ordinary && time.Since(began) < refusedWait {
 		time.Sleep(refusedPause)
 		r, conn, err = h.reachAndShake(ctx, a, to)
 	}
@@ -211,7 +223,11 @@ func (h *Host) shake(ctx context.Context, a *attempt, r *remote, service string)
 	h.mu.Unlock()
 	ctx = h.metered(ctx)
 	meterOf(ctx).dialed = true
-	conn, err := h.transport.Dial(ctx, r, h.tlsFor(service), h.quicFor(-1))
+	version := quic.Version1
+	if service == sharedProtocol {
+		version = sharedVersion
+	}
+	conn, err := h.transport.Dial(ctx, r, h.tlsFor(service), h.quicFor(-1, version))
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(r.dialing, a)
@@ -222,8 +238,8 @@ func (h *Host) shake(ctx context.Context, a *attempt, r *remote, service string)
 	return conn, nil
 }
 
-// open returns a stream once the peer has accepted it.
-func (c *connection) open(ctx context.Context) (*Stream, error) {
+// open returns a stream once the peer has accepted it. Only a shared connection is given its service's name.
+func (c *connection) open(ctx context.Context, name string) (*Stream, error) {
 	defer time.AfterFunc(probeAfter, c.probe).Stop()
 	packets := c.ConnectionStats().PacketsReceived
 	stream, err := c.OpenStreamSync(ctx)
@@ -232,15 +248,15 @@ func (c *connection) open(ctx context.Context) (*Stream, error) {
 	} else if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), c.explain(err))
 	}
-	return c.offer(ctx, stream)
+	return c.offer(ctx, stream, name)
 }
 
 // offer greets the peer on a new stream, and waits for its answer.
-func (c *connection) offer(ctx context.Context, stream *quic.Stream) (*Stream, error) {
+func (c *connection) offer(ctx context.Context, stream *quic.Stream, name string) (*Stream, error) {
 	s := c.wrap(stream)
 	stop := context.AfterFunc(ctx, func() { s.Abort(nil) })
 	// The answer decides, and shows any failure. A later stream opens this one too, so a service may have answered and closed it by now.
-	_ = s.greet()
+	_ = s.greet(name)
 	err := s.awaitGreeting()
 	if !stop() {
 		return nil, context.Cause(ctx)

@@ -1,5 +1,6 @@
 // Package streams gives reliable streams between nodes, by QUIC through the core's tunnel. A node has one connection
-// for each service that it uses of a peer, so a service that stalls holds up no other. docs/protocol/streams.md has the rules.
+// for each service that it uses of a peer, so a service that stalls holds up no other. Topics share one.
+// docs/protocol/streams.md has the rules.
 package streams
 
 import (
@@ -11,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"strings"
 	"sync"
 	"time"
 
@@ -32,7 +32,7 @@ var (
 	ErrPeerBusy    = errors.New("the peer is busy")
 	ErrAborted     = errors.New("the peer has aborted the stream")
 	// ErrTooMany is for a limit of this node's own.
-	ErrTooMany = fmt.Errorf("the node uses %d services of peers already", maxDialed)
+	ErrTooMany = errors.New("the node has opened as many connections to services as it may")
 )
 
 // The codes with which a stream or a connection is ended.
@@ -65,7 +65,7 @@ type Config struct {
 	Count  func(name env.Counter, n int)
 	// Offer is told of all services, whenever they have changed.
 	Offer func(services []string)
-	// Apart, if set, begins the names of services whose connections are limited for each by itself, and take no place from others.
+	// Apart, if set, begins the names of services that share a connection, and take no place from others. They must never stop reading.
 	Apart string
 	// Expected is the services that are busy, and not absent, while they have no listener.
 	Expected []string
@@ -137,9 +137,9 @@ func (h *Host) tlsFor(services ...string) *tls.Config {
 }
 
 // quicFor returns the QUIC settings for an end of a connection. Only the end that dials opens streams.
-func (h *Host) quicFor(incomingStreams int64) *quic.Config {
+func (h *Host) quicFor(incomingStreams int64, versions ...quic.Version) *quic.Config {
 	return &quic.Config{
-		Versions: []quic.Version{quic.Version1}, InitialPacketSize: wire.MaxPacket, DisablePathMTUDiscovery: true,
+		Versions: versions, InitialPacketSize: wire.MaxPacket, DisablePathMTUDiscovery: true,
 		MaxIdleTimeout: idleLimit, EnableDatagrams: true, MaxIncomingStreams: incomingStreams, MaxIncomingUniStreams: -1,
 		InitialStreamReceiveWindow: streamWindow, MaxStreamReceiveWindow: maxWindow,
 		InitialConnectionReceiveWindow: connectionWindow, MaxConnectionReceiveWindow: connectionWindow,
@@ -163,14 +163,6 @@ func (h *Host) Close() error {
 	h.carrier.stop()
 	<-h.carrier.stopped
 	return transport.Close()
-}
-
-// poolOf returns a name for the connections that share their limits with a service's.
-func (h *Host) poolOf(service string) string {
-	if h.config.Apart != "" && strings.HasPrefix(service, h.config.Apart) {
-		return service
-	}
-	return ""
 }
 
 // explain gives an error of QUIC its kind. Others, such as io.EOF and a deadline's, stay as they are.

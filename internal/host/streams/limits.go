@@ -24,11 +24,11 @@ const (
 	// ownHandshakes is how many this node has with one peer at once. They end a little later there.
 	ownHandshakes = originHandshakes / 2
 
-	// Connections that peers have opened, in one pool.
+	// Ordinary connections that peers have opened.
 	maxAccepted, originAccepted, peerAccepted = 128, 16, 8
-	// maxDialed is the connections that this node has opened, or is opening, in one pool.
+	// maxDialed is those that this node has opened, or is opening. From so many in any pool, an idle one gives way to a new one.
 	maxDialed = 128
-	// MaxStreams is how many streams one connection has at once.
+	// MaxStreams is how many streams a connection of one service has at once.
 	MaxStreams = 16
 
 	// A stream buffers streamWindow bytes that have not been read, and up to maxWindow once it has been read fast.
@@ -37,6 +37,13 @@ const (
 	// QUIC reopens a connection's window only once a quarter of it has been read. With this one no stream ever waits for another's reader.
 	connectionWindow = MaxStreams * maxWindow * 4 / 3
 )
+
+// most has the limits on each pool's connections: those dialed, and those accepted in all, of an origin and of a peer.
+var most = [...]struct{ dialed, accepted, origin, peer int }{
+	ordinary: {maxDialed, maxAccepted, originAccepted, peerAccepted},
+	shared:   {2 * MaxApart, 2 * MaxApart, 64, 2},
+	unshared: {2 * maxDialed, 4 * MaxApart, 256, 32},
+}
 
 // account is what one origin uses.
 type account struct {
@@ -111,12 +118,12 @@ func (l *limits) place(c *connection) (surplus *connection) {
 		}
 	}
 	var rival func(*connection) bool
-	switch {
-	case ofPeer > peerAccepted:
+	switch limit := most[c.pool]; {
+	case ofPeer > limit.peer:
 		rival = func(other *connection) bool { return other.remote == c.remote }
-	case ofOrigin[c.remote.Origin] > originAccepted:
+	case ofOrigin[c.remote.Origin] > limit.origin:
 		rival = func(other *connection) bool { return other.remote.Origin == c.remote.Origin }
-	case len(pool) > maxAccepted:
+	case len(pool) > limit.accepted:
 		rival = func(*connection) bool { return true }
 	default:
 		return nil
@@ -166,7 +173,7 @@ type admission struct {
 
 // admit is asked before QUIC spends anything on a handshake.
 func (h *Host) admit(ctx context.Context, info *quic.ClientInfo) (context.Context, error) {
-	r := info.RemoteAddr.(*remote)
+	r := remoteAt(info.RemoteAddr)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	end, ok := h.limits.beginHandshake(r.Origin, h.now())

@@ -13,7 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/host/driver"
 )
 
-// MaxServices is how many services a node offers at once.
+// MaxServices is how many services a node offers at once, besides those that are apart.
 const MaxServices = 64
 
 // noService is a name that no service has. With no name at all, TLS would accept any.
@@ -32,13 +32,22 @@ func (h *Host) Listen(service string) (net.Listener, error) {
 func (h *Host) listen(service string) (*listener, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	alike, limit := 0, MaxServices
+	if h.apart(service) {
+		limit = MaxApart
+	}
+	for other := range h.listeners {
+		if h.apart(other) == h.apart(service) {
+			alike++
+		}
+	}
 	switch err := h.startAccepting(); {
 	case err != nil:
 		return nil, err
 	case h.listeners[service] != nil:
 		return nil, fmt.Errorf("the service %q has a listener already", service)
-	case len(h.listeners) == MaxServices:
-		return nil, fmt.Errorf("a node offers at most %d services", MaxServices)
+	case alike == limit:
+		return nil, fmt.Errorf("a node offers at most %d services", limit)
 	}
 	l := &listener{host: h, service: service, streams: make(chan *Stream)}
 	l.life, l.end = context.WithCancel(h.life)
@@ -51,10 +60,15 @@ func (h *Host) startAccepting() error {
 	if err := h.start(); err != nil || h.accepting {
 		return err
 	}
-	settings := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	settings := &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if _, ok := hello.Conn.RemoteAddr().(sharing); ok {
+			return h.tlsFor(sharedProtocol), nil
+		}
 		return h.tlsFor(slices.Concat(h.services(), h.config.Expected, []string{noService})...), nil
 	}}
-	callers, err := h.transport.Listen(settings, h.quicFor(MaxStreams))
+	config := h.quicFor(MaxStreams, quic.Version1, sharedVersion)
+	config.GetConfigForClient = h.quicForCaller
+	callers, err := h.transport.Listen(settings, config)
 	if err != nil {
 		return err
 	}
@@ -111,7 +125,7 @@ type waiting struct {
 }
 
 // serve accepts a connection's streams. Each connection has its own backlog, and they take turns at the listener.
-func (c *connection) serve(service string) {
+func (c *connection) serve(protocol string) {
 	h := c.host
 	backlog := make(chan waiting, MaxStreams)
 	defer close(backlog)
@@ -120,7 +134,7 @@ func (c *connection) serve(service string) {
 			select {
 			case w.listener.streams <- w.Stream:
 			case <-w.listener.life.Done():
-				w.Abort(h.refusal(service))
+				w.Abort(h.refusal(w.listener.service))
 			case <-c.Context().Done():
 				w.Abort(nil)
 			}
@@ -128,10 +142,11 @@ func (c *connection) serve(service string) {
 	})
 	for stream, err := c.AcceptStream(h.life); err == nil; stream, err = c.AcceptStream(h.life) {
 		s := c.wrap(stream)
+		service := c.serviceOf(s, protocol)
 		h.mu.Lock()
 		l := h.listeners[service]
 		h.mu.Unlock()
-		if l == nil || s.greet() != nil {
+		if l == nil || s.greet("") != nil {
 			s.Abort(h.refusal(service))
 		} else {
 			backlog <- waiting{s, l}

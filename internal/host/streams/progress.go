@@ -185,7 +185,7 @@ func (m *meter) owedNow() []quic.StreamID {
 // Services that are apart are left to their own receipts.
 func (h *Host) Flush() (unread int) {
 	h.mu.Lock()
-	all := slices.DeleteFunc(slices.Collect(maps.Values(h.limits.open)), func(c *connection) bool { return c.pool != "" })
+	all := slices.DeleteFunc(slices.Collect(maps.Values(h.limits.open)), func(c *connection) bool { return c.pool != ordinary })
 	h.mu.Unlock()
 	var waits sync.WaitGroup
 	for _, c := range all {
@@ -238,7 +238,7 @@ func (c *connection) unread() (count int) {
 	defer c.meter.mu.Unlock()
 	for _, w := range c.meter.written {
 		awaitsEnd := w.lacksEnd() && !peerLeft
-		if c.pool == "" && (w.lacksBytes() || awaitsEnd) && (!w.aborted || time.Since(w.sent) < lingerFor) {
+		if c.pool == ordinary && (w.lacksBytes() || awaitsEnd) && (!w.aborted || time.Since(w.sent) < lingerFor) {
 			count++
 		}
 	}

@@ -90,8 +90,13 @@ func (s *Stream) limitWrites(t time.Time) error {
 	return s.stream.SetWriteDeadline(t)
 }
 
-func (s *Stream) greet() error {
-	_, err := s.Write([]byte{0})
+// greet writes the first byte, and then the name of a service unless that is empty.
+func (s *Stream) greet(name string) error {
+	b := []byte{0}
+	if name != "" {
+		b = append(append(b, byte(len(name))), name...)
+	}
+	_, err := s.Write(b)
 	return err
 }
 

@@ -136,9 +136,44 @@ func TestASilentPeerIsNotCalledBusy(t *testing.T) {
 	})
 }
 
+// unshare has a node take another for one of 977975b4.
+func (n *node) unshare(t *testing.T, other *node) {
+	r, err := n.reach(t.Context(), other.mesh.Key)
+	must(t, err)
+	r.Shares = false
+}
+
+func TestServicesThatAreApartShareOneConnection(t *testing.T) {
+	pair(t, func(t *testing.T, a, b *node) {
+		a.config.Apart, b.config.Apart = "topic", "topic"
+		for i := range MaxApart {
+			name := fmt.Sprint("topic", i)
+			near, far := a.connect(t, b, name)
+			_, err := near.Write([]byte(name))
+			must(t, errors.Join(err, near.CloseWrite()))
+			if got, err := io.ReadAll(far); string(got) != name {
+				t.Fatalf("%s read %q: %v", name, got, err)
+			}
+		}
+		if _, err := a.Dial(t.Context(), b.mesh.Key, "topic.absent"); !errors.Is(err, ErrNoService) {
+			t.Error(err)
+		}
+		if a.Connections() != 1 || b.Connections() != 1 {
+			t.Errorf("they have %d and %d connections", a.Connections(), b.Connections())
+		}
+		near, _ := a.connect(t, b, "topic0")
+		_, err := b.Listen("other")
+		must(t, err)
+		if _, err := near.connection.open(t.Context(), "other"); !errors.Is(err, ErrNoService) {
+			t.Errorf("an ordinary service on the shared connection gave %v", err)
+		}
+	})
+}
+
 func TestServicesThatAreApartTakeNoPlacesFromOthers(t *testing.T) {
 	pair(t, func(t *testing.T, a, b *node) {
 		a.config.Apart, b.config.Apart = "topic", "topic"
+		a.unshare(t, b)
 		var dials sync.WaitGroup
 		for kind, count := range map[string]int{"topic": 16, "other": peerAccepted} {
 			for i := range count {
@@ -205,6 +240,7 @@ func TestAnExpectedServiceIsNotAnnouncedOnceItsListenerHasClosed(t *testing.T) {
 func TestARequestGetsThroughThoughTopicsUseUpTheOriginsHandshakes(t *testing.T) {
 	pair(t, func(t *testing.T, a, b *node) {
 		a.config.Apart = "topic"
+		a.unshare(t, b)
 		_, err := b.Listen("other")
 		must(t, err)
 		for i := range 4 {
@@ -234,7 +270,7 @@ func TestADialHasItsAnswerThoughALaterOneHasOvertakenIt(t *testing.T) {
 			time.Sleep(time.Second)
 
 			var got []byte
-			near, err := first.connection.offer(t.Context(), overtaken)
+			near, err := first.connection.offer(t.Context(), overtaken, "")
 			if err == nil {
 				got, err = io.ReadAll(near)
 			}

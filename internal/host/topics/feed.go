@@ -40,7 +40,7 @@ func (h *Host) Read(name string) (*Reader, error) {
 
 func (t *Topic) deliver(m Message) {
 	f := &t.feed
-	for f.push(m); f.bytes > backlogBytes; {
+	for f.push(m); f.bytes > t.share.memory(backlogBytes); {
 		f.pop()
 	}
 	slowest := f.end()

@@ -43,9 +43,10 @@ const (
 	kindFailing
 	kindReceipt
 	kindRepost
+	kindTopics
 )
 
-// frame is one item on a link. Which of the last five fields it uses depends on its kind.
+// frame is one item on a link. Which of the last six fields it uses depends on its kind.
 type frame struct {
 	kind   kind
 	rank   rank
@@ -54,6 +55,7 @@ type frame struct {
 	body   []byte // empty if the message is gone
 	count  uint64 // of the bodies that the sender has read on the link
 	hops   uint8  // that a repost has left
+	marks  []mark // of the topics that the sender reads
 }
 
 func (f frame) appendTo(b []byte) []byte {
@@ -63,6 +65,9 @@ func (f frame) appendTo(b []byte) []byte {
 	}
 	for _, t := range f.tags {
 		payload = binary.BigEndian.AppendUint64(payload, uint64(t))
+	}
+	for _, m := range f.marks {
+		payload = binary.BigEndian.AppendUint32(payload, uint32(m))
 	}
 	if f.kind == kindReceipt {
 		payload = binary.AppendUvarint(nil, f.count)
@@ -105,6 +110,8 @@ func readFrame(r *bufio.Reader) (frame, error) {
 		}
 		f.hops = payload[0]
 		f.tags, err = parseTags(payload[1:])
+	case kindTopics:
+		f.marks, err = parseMarks(payload)
 	case kindAnswer:
 		f.wanted, err = parseAnswers(payload)
 	case kindBody:
@@ -130,6 +137,17 @@ func parseTags(payload []byte) ([]tag, error) {
 		}
 	}
 	return tags, nil
+}
+
+// parseMarks leaves out what a later release may list beyond MaxTopics.
+func parseMarks(payload []byte) (marks []mark, _ error) {
+	if len(payload)%markSize != 0 {
+		return nil, errProtocol
+	}
+	for b := range slices.Chunk(payload[:min(len(payload), MaxTopics*markSize)], markSize) {
+		marks = append(marks, mark(binary.BigEndian.Uint32(b)))
+	}
+	return marks, nil
 }
 
 func parseAnswers(payload []byte) ([]bool, error) {

@@ -29,16 +29,20 @@ import (
 )
 
 const (
-	// MaxTopics is how many topics a node subscribes to or posts on at once.
-	MaxTopics = 16
+	// MaxTopics is how many topics a node subscribes to at once. It posts on as many others.
+	MaxTopics = streams.MaxApart
 	maxName   = 48
+	// maxSearches leaves most of a node's searches to its application.
+	maxSearches = 12
 	// ServicePrefix and a topic's name make the service that its subscribers offer.
 	ServicePrefix = "larkcast.topic."
 )
 
 // Why a call fails.
 var (
-	ErrTooMany       = fmt.Errorf("a node uses at most %d topics at once", MaxTopics)
+	ErrTooMany       = fmt.Errorf("a node posts on at most %d topics within a minute, besides those that it reads", MaxTopics)
+	ErrFull          = fmt.Errorf("a node subscribes to at most %d topics: leave one first", MaxTopics)
+	ErrNoSubscriber  = errors.New("the node has found no subscriber of the topic")
 	ErrSubscribed    = errors.New("the node subscribes to that topic already")
 	ErrNotSubscribed = errors.New("the node does not subscribe to that topic")
 	ErrReaders       = fmt.Errorf("a topic has at most %d streams at once", maxReaders)
@@ -77,38 +81,63 @@ type Config struct {
 	Accepted func(topic string, m Message)
 	// Parallel is the most calls at once to each topic's judge.
 	Parallel int
+	// BehindSentries and BehindNAT, which may be nil, say that strangers cannot dial the node.
+	BehindSentries bool
+	BehindNAT      func() bool
 }
 
 // Host is one node's topics. It runs nothing while it has none.
 type Host struct {
 	config     Config
 	unreported atomic.Int64 // the posts that were given up, and that no topic's Close has returned
+	peers      peers
+	life       context.Context // of tend
+	end        context.CancelFunc
+	searching  chan struct{} // holds a token for each search
 
 	mu     sync.Mutex // taken before a topic's
 	topics map[string]*Topic
 	live   map[*Topic]bool // those, and the ones that are closing
+	tended bool            // tend runs
 	closed bool
 }
 
 // New returns a host with no topics.
 func New(c Config) *Host {
-	return &Host{config: c, topics: map[string]*Topic{}, live: map[*Topic]bool{}}
+	life, end := context.WithCancel(context.Background())
+	return &Host{
+		life: life, end: end, config: c, topics: map[string]*Topic{}, live: map[*Topic]bool{},
+		peers: peers{all: map[ident.Key]*peer{}}, searching: make(chan struct{}, maxSearches),
+	}
 }
 
 // open returns a topic, which it starts if need be. The caller holds mu.
-func (h *Host) open(name string) (*Topic, error) {
+func (h *Host) open(name string, toSubscribe bool) (*Topic, error) {
 	switch {
 	case h.closed:
 		return nil, driver.ErrStopped
 	case h.topics[name] != nil:
-	case len(h.topics) == MaxTopics:
+	case !toSubscribe && len(h.topics)-h.subscriptions() >= MaxTopics:
 		return nil, ErrTooMany
 	default:
 		h.topics[name] = startTopic(h, name)
-		h.live[h.topics[name]] = true
+		if h.live[h.topics[name]] = true; !h.tended {
+			h.tended = true
+			go h.tend()
+		}
 	}
 	h.topics[name].opened = time.Now()
 	return h.topics[name], nil
+}
+
+// subscriptions counts them. The caller holds mu.
+func (h *Host) subscriptions() (count int) {
+	for _, t := range h.topics {
+		if t.subscribed {
+			count++
+		}
+	}
+	return count
 }
 
 // Subscribe has the node take a topic's messages until the topic is closed. A nil judge accepts all.
@@ -116,12 +145,18 @@ func (h *Host) Subscribe(name string, judge Judge) (*Topic, error) {
 	if h.subscription(name) != nil {
 		return nil, ErrSubscribed
 	}
+	h.mu.Lock()
+	full := h.subscriptions() == MaxTopics
+	h.mu.Unlock()
+	if full {
+		return nil, ErrFull
+	}
 	listener, err := h.config.Listen(ServicePrefix + name) // which only one caller can have
 	if err != nil {
 		return nil, err
 	}
 	h.mu.Lock()
-	t, err := h.open(name)
+	t, err := h.open(name, true)
 	if err == nil {
 		t.subscribe(listener, judge)
 	}
@@ -154,7 +189,7 @@ func (h *Host) Post(ctx context.Context, name string, messages [][]byte) (int, e
 func (h *Host) post(ctx context.Context, name string, m Message) error {
 	for {
 		h.mu.Lock()
-		t, err := h.open(name)
+		t, err := h.open(name, false)
 		done := err != nil || t.post(m)
 		h.mu.Unlock()
 		if done {
@@ -182,12 +217,6 @@ func (h *Host) forget(t *Topic) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.live, t)
-}
-
-func (h *Host) size() int {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return len(h.topics)
 }
 
 func (h *Host) all() []*Topic {
@@ -232,6 +261,7 @@ func (h *Host) Close() (unsent int) {
 		closing.Go(t.shut)
 	}
 	closing.Wait()
+	h.end()
 	return int(h.unreported.Load())
 }
 

@@ -98,8 +98,11 @@ func (t *Topic) submit(c *candidate, now time.Time) {
 		t.settle(c, judge.Accept, now)
 		return
 	}
-	for j.file(c, now); j.bytes > maxUnjudged; {
+	for j.file(c, now); j.bytes > t.share.memory(maxUnjudged); {
 		in := slices.MaxFunc(j.inboxes, func(a, b *inbox) int { return a.bytes - b.bytes })
+		if in.bytes == 0 { // all are with the judge
+			break
+		}
 		q := &in.resting
 		for r := lastLine; len(*q) == 0; r-- {
 			q = &in.waiting[r]
@@ -172,7 +175,7 @@ func (t *Topic) settle(c *candidate, verdict judge.Verdict, now time.Time) {
 		t.report(false, now)
 		t.accept(c.entry, now)
 	case verdict == judge.Reject:
-		t.store.remember(c.entry, false, now)
+		t.remember(c.entry, false, now)
 		if !c.from.refused {
 			c.from.refused = true
 			signal(c.from.wake)

@@ -125,6 +125,9 @@ func (t *Topic) handle(l *link, f frame, m Message) error {
 			t.onRepost(l, f)
 		}
 		return nil
+	case kindTopics:
+		t.host.peers.hear(l.conn.Peer(), f.marks)
+		return nil
 	case kindReceipt:
 		return t.onReceipt(l, f.count)
 	default:
@@ -223,6 +226,7 @@ func (t *Topic) compose(l *link) (b []byte) {
 		b = frame{kind: kindReceipt}.appendTo(b) // or a peer of 977975b4 would count a post as read once it has written it
 		b, l.told = frame{kind: kindSubscribe}.appendTo(b), true
 	}
+	b = t.host.peers.appendList(b, l.conn.Peer())
 	for r := range rank(ranks) {
 		b = t.appendRequests(b, l, r)
 	}

@@ -32,11 +32,22 @@ const (
 
 // neighbours is a topic's links.
 type neighbours struct {
-	links   []*link // oldest first
-	bits    uint64  // that they have
-	serial  uint64  // of the newest link there has been
-	lost    chan struct{}
-	shunned map[ident.Key]time.Time // when dialed peers fell mute. The rate of dials bounds it.
+	links      []*link // oldest first
+	bits       uint64  // that they have
+	serial     uint64  // of the newest link there has been
+	lost       chan struct{}
+	shunned    map[ident.Key]time.Time // when dialed peers fell mute. The rate of dials bounds it.
+	nextFollow time.Time               // see followLists
+}
+
+// sound counts the dialed links that are not mute.
+func (n *neighbours) sound() (count int) {
+	for _, l := range n.links {
+		if l.dialed && !l.reports.mute {
+			count++
+		}
+	}
+	return count
 }
 
 func (n *neighbours) where(match func(*link) bool) []*link {
@@ -80,6 +91,7 @@ func (t *Topic) link(l *link) {
 	}
 	l.life, l.end = context.WithCancel(t.life)
 	context.AfterFunc(l.life, func() { c.Abort(nil) })
+	t.host.peers.join(l)
 	signal(l.wake)
 	t.running.Go(func() { t.read(l) })
 	t.running.Go(func() { t.write(l) })
@@ -119,6 +131,7 @@ func (t *Topic) unlink(l *link) {
 		return
 	}
 	l.end()
+	t.host.peers.part(l)
 	n.links, n.bits = slices.Delete(n.links, i, i+1), n.bits&^l.bit
 	for r := range l.lanes {
 		for _, asked := range l.lanes[r].awaited {
@@ -136,7 +149,44 @@ func (t *Topic) census(match func(*link) bool) int {
 }
 
 func (t *Topic) lacking() int {
-	return wantDialed - t.census(func(l *link) bool { return l.dialed && !l.reports.mute })
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return wantDialed - t.neighbours.sound()
+}
+
+// stretch is that of the topic's share, unless a post waits for a subscriber.
+func (t *Topic) stretch(pause time.Duration) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.neighbours.hasSubscriber() && (len(t.posts.unsent) > 0 || time.Since(t.posts.waited) < lonelyPause) {
+		return pause
+	}
+	return t.share.stretch(pause)
+}
+
+// dial reports whether a peer has answered.
+func (t *Topic) dial(ctx context.Context, peer ident.Key, scout bool) bool {
+	if !t.host.peers.beginDial(peer, wantDialed-t.lacking() < leastDialed) {
+		return false
+	}
+	defer t.host.peers.endDial(peer)
+	c, err := t.Dial(ctx, peer, ServicePrefix+t.name)
+	if err == nil {
+		t.link(&link{conn: c, dialed: true, scout: scout})
+	}
+	return err == nil
+}
+
+// find searches for a topic's subscribers, in its turn. A search that fails is made again, like one that finds nobody.
+func (h *Host) find(ctx context.Context, name string) []ident.Key {
+	select {
+	case h.searching <- struct{}{}:
+	case <-ctx.Done():
+		return nil
+	}
+	defer func() { <-h.searching }()
+	keys, _ := h.config.Providers(ctx, ServicePrefix+name)
+	return keys
 }
 
 // keepLinked dials subscribers for as long as the topic lasts.
@@ -154,13 +204,13 @@ func (t *Topic) keepLinked() {
 		if !sleep(t.life, rest-time.Since(dialed)) {
 			return
 		}
-		wait := min(max(time.Since(t.began)/2, time.Second), rotateEvery)
+		wait := min(t.stretch(max(time.Since(t.began)/2, time.Second)), rotateEvery)
 		wait = wait/2 + rand.N(wait)
 		if t.census(func(*link) bool { return true }) == 0 {
 			pause = min(pause, lonelyPause)
 		}
 		if t.lacking() > 0 {
-			wait, pause = pause-rest, min(2*pause, lastSearchPause)
+			wait, pause = t.stretch(pause)-rest, min(2*pause, lastSearchPause)
 		} else {
 			pause = firstSearchPause
 		}
@@ -187,7 +237,7 @@ func (t *Topic) awaitLoss(limit time.Duration) int {
 // search finds subscribers and dials some. Links that end or fall mute at once are replaced from the rest,
 // since a message is not offered for long. It returns when it last dialed.
 func (t *Topic) search(afford func(dials int) bool) (dialed time.Time) {
-	keys, _ := t.Providers(t.life, ServicePrefix+t.name) // a search that fails is made again, like one that finds nobody
+	keys := t.host.peers.prefer(t.mark, t.host.find(t.life, t.name))
 	for count, more := max(1, t.lacking()), true; more; {
 		keys = t.dialSome(keys, count)
 		dialed = time.Now()
@@ -212,13 +262,7 @@ func (t *Topic) dialSome(keys []ident.Key, count int) []ident.Key {
 				continue
 			}
 			open++
-			t.running.Go(func() {
-				c, err := t.Dial(ctx, key, ServicePrefix+t.name)
-				if err == nil {
-					t.link(&link{conn: c, dialed: true})
-				}
-				answered <- err == nil
-			})
+			t.running.Go(func() { answered <- t.dial(ctx, key, false) })
 		}
 		select {
 		case ok := <-answered:

@@ -90,6 +90,7 @@ func (t *Topic) dequeue(name tag) {
 func (t *Topic) giveUp(name tag) {
 	t.dequeue(name)
 	t.posts.dropped++
+	t.posts.failed = time.Now()
 	t.host.unreported.Add(1)
 	t.Count("drop_topic_unsent", 1)
 }

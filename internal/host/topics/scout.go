@@ -47,15 +47,12 @@ func (t *Topic) keepSpares(keys []ident.Key) {
 }
 
 // scout dials the next spare, if that is due. A node that only posts does so while it has something to offer.
-func (t *Topic) scout(now time.Time, topics int) {
-	s, fresh := &t.scouting, 0
-	for r := range t.store.fresh {
-		fresh += t.store.fresh[r].bytes
-	}
+func (t *Topic) scout(now time.Time) {
+	s, fresh := &t.scouting, t.store.freshBytes()
 	if now.Before(s.next) || fresh >= scoutBelow || fresh == 0 && !t.subscribed {
 		return
 	}
-	every := max(scoutEvery, time.Duration(topics)*scoutsApart)
+	every := max(scoutEvery, time.Duration(t.share.topics)*scoutsApart)
 	s.next = now.Add(every*3/4 + rand.N(every/2))
 	i := slices.IndexFunc(s.spares, t.neighbours.worthDialing)
 	if i < 0 {
@@ -63,11 +60,7 @@ func (t *Topic) scout(now time.Time, topics int) {
 	}
 	peer := s.spares[i]
 	s.spares = slices.Delete(s.spares, i, i+1) // it comes back when its link is replaced
-	t.running.Go(func() {
-		if c, err := t.Dial(t.life, peer, ServicePrefix+t.name); err == nil {
-			t.link(&link{conn: c, dialed: true, scout: true})
-		}
-	})
+	t.running.Go(func() { t.dial(t.life, peer, true) })
 }
 
 // replacedBy returns which of a full set of dialed links gives way to a new one: the last scout to a scout, or else

@@ -38,7 +38,15 @@ type store struct {
 	sightings [ranks + 1]queue[sighting]
 }
 
-func (s *store) remember(e *entry, accepted bool, now time.Time) {
+func (s *store) freshBytes() (sum int) {
+	for r := range s.fresh {
+		sum += s.fresh[r].bytes
+	}
+	return sum
+}
+
+func (t *Topic) remember(e *entry, accepted bool, now time.Time) {
+	s := &t.store
 	if was, known := s.seen[e.tag]; known && was == accepted {
 		return
 	}
@@ -48,13 +56,16 @@ func (s *store) remember(e *entry, accepted bool, now time.Time) {
 	}
 	s.seen[e.tag] = accepted
 	s.sightings[class].push(sighting{e.tag, now.Unix()})
-	longest, all := 0, 0
-	for i, q := range s.sightings {
-		if all += len(q); len(q) > len(s.sightings[longest]) {
-			longest = i
+	for {
+		longest, all := 0, 0
+		for i, q := range s.sightings {
+			if all += len(q); len(q) > len(s.sightings[longest]) {
+				longest = i
+			}
 		}
-	}
-	if all > maxSeen {
+		if all <= t.share.memory(maxSeen) {
+			return
+		}
 		s.forget(longest)
 	}
 }
@@ -103,12 +114,12 @@ func (t *Topic) unshelve(shelf *ledger[*entry], now time.Time) {
 		t.giveUp(e.tag)
 	}
 	e.fresh, e.since = false, now
-	for t.store.stale.push(e); t.store.stale.bytes > stageBytes; {
+	for t.store.stale.push(e); t.store.stale.bytes > t.share.memory(stageBytes); {
 		t.store.release(t.store.stale.pop())
 	}
 }
 
-// makeRoom ends, because the largest shelf of a full stage holds more than maxUnsent.
+// makeRoom ends, because the largest shelf of a full stage holds more than the unsent posts.
 func (t *Topic) makeRoom(now time.Time) {
 	for {
 		total, largest := 0, &t.store.fresh[0]
@@ -118,7 +129,7 @@ func (t *Topic) makeRoom(now time.Time) {
 				largest = shelf
 			}
 		}
-		if total <= stageBytes {
+		if total <= max(t.share.memory(stageBytes), ranks*t.posts.bytes) {
 			return
 		}
 		t.unshelve(largest, now)

@@ -44,6 +44,7 @@ type Topic struct {
 	*Config
 	host    *Host
 	name    string
+	mark    mark
 	began   time.Time
 	life    context.Context
 	end     context.CancelFunc
@@ -54,6 +55,7 @@ type Topic struct {
 	mu         sync.Mutex
 	subscribed bool // changes under the host's mutex too
 	leaving    bool
+	share      share
 	neighbours neighbours
 	scouting   scouting
 	nextWrite  time.Time
@@ -71,11 +73,13 @@ type posts struct {
 	unsent   map[tag]time.Time // since when
 	bytes    int               // of those
 	dropped  int
+	// When one last waited for a subscriber, and when one was last refused or given up.
+	waited, failed time.Time
 }
 
 func startTopic(h *Host, name string) *Topic {
 	t := &Topic{
-		Config: &h.config, host: h, name: name, began: time.Now(),
+		Config: &h.config, host: h, name: name, mark: markOf(name), began: time.Now(), share: share{topics: len(h.live)},
 		neighbours: neighbours{lost: make(chan struct{}, 1), shunned: map[ident.Key]time.Time{}},
 		pulls:      pulls{open: map[tag]*pull{}},
 		store:      store{held: map[tag]*entry{}, seen: map[tag]bool{}},
@@ -83,28 +87,36 @@ func startTopic(h *Host, name string) *Topic {
 		posts:      posts{unsent: map[tag]time.Time{}},
 	}
 	t.life, t.end = context.WithCancel(context.Background())
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.followLists(t.began)
 	t.running.Go(t.keepLinked)
-	t.running.Go(func() {
-		for sleep(t.life, tickEvery) {
-			if t.tick(h.size()); h.retire(t, true) {
-				t.end()
-				h.forget(t)
-			}
-		}
-	})
 	return t
 }
 
-// tick is told how many topics the node has.
-func (t *Topic) tick(topics int) {
+// stop ends the topic's life, so that no tick starts anything more.
+func (t *Topic) stop() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.end()
+}
+
+// tick reports whether the topic is busy.
+func (t *Topic) tick(s share) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.life.Err() != nil {
+		return false
+	}
 	now := time.Now()
+	t.share = s
 	t.expire(now)
 	t.chasePulls(now)
 	t.rejudge(now)
 	t.chaseReports()
-	t.scout(now, topics)
+	t.scout(now)
+	t.followLists(now)
+	return t.busy()
 }
 
 func (t *Topic) subscribe(listener net.Listener, judge Judge) {
@@ -158,7 +170,7 @@ func (t *Topic) accept(e *entry, now time.Time) {
 			t.Accepted(t.name, e.Message)
 		}
 	}
-	t.store.remember(e, true, now)
+	t.remember(e, true, now)
 	t.shelve(e, now)
 	t.makeRoom(now)
 }
@@ -192,7 +204,7 @@ func (t *Topic) shut() {
 	defer cancel()
 	for !t.leave() && (time.Since(began) < CloseWait || t.status().Unsent > 0) && sleep(patience, writeEvery) {
 	}
-	t.end()
+	t.stop()
 	t.running.Wait()
 	t.mu.Lock()
 	defer t.mu.Unlock()

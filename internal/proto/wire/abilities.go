@@ -17,6 +17,9 @@ const WideBlocks Features = 1 << 2
 // ServesSibling says that the node takes a handoff for SiblingMembers.
 const ServesSibling Features = 1 << 3
 
+// SharedTopics says that the node takes the links of all topics on one connection.
+const SharedTopics Features = 1 << 7
+
 // Abilities is what a node understands. Each side of a handshake sends its own. It grows as a message does.
 type Abilities struct {
 	// Types has bit t%8 of byte t/8 set if the node reads messages of type t.
@@ -40,7 +43,7 @@ func Oldest() Abilities {
 
 // Own returns this release's Abilities.
 func Own() Abilities {
-	a := Abilities{Features: SaltedPrints | PassedBlocks | WideBlocks | ServesSibling}
+	a := Abilities{Features: SaltedPrints | PassedBlocks | WideBlocks | ServesSibling | SharedTopics}
 	for t, known := range blank {
 		if known != nil {
 			a.Types[t/8] |= 1 << (t % 8)

@@ -7,6 +7,7 @@ const (
 	TypeProvide Type = Type(FamilyStreams)<<4 + 8 + iota
 	TypeFindProviders
 	TypeProviders
+	TypeWithdraw
 )
 
 // MaxProviders is the most keys in one answer.
@@ -16,10 +17,14 @@ func init() {
 	register[Provide]()
 	register[FindProviders]()
 	register[Providers]()
+	register[Withdraw]()
 }
 
 // Provide asks its receiver to name the sender as a provider of a service.
 type Provide struct{ Service uint64 }
+
+// Withdraw takes a Provide back.
+type Withdraw struct{ Service uint64 }
 
 // FindProviders asks for providers of a service.
 type FindProviders struct {
@@ -42,6 +47,11 @@ func (*FindProviders) Type() Type { return TypeFindProviders }
 
 // Type implements Message.
 func (*Providers) Type() Type { return TypeProviders }
+
+// Type implements Message.
+func (*Withdraw) Type() Type { return TypeWithdraw }
+
+func (m *Withdraw) code(c *coder) { u64(c, &m.Service) }
 
 func (m *Provide) code(c *coder) { u64(c, &m.Service) }
 

@@ -40,8 +40,9 @@ type Config struct {
 	// Server answers the requests of peers for Services.
 	Server   *callback.Application
 	Services []string
-	// Topics has the node's subscriptions, by name.
-	Topics map[string]larkcast.TopicConfig
+	// Topics and TopicConfig are those of serve.Config.
+	Topics      []string
+	TopicConfig func(topic string) larkcast.TopicConfig
 	// Archive offers the node's blocks to anybody, so that a node with a gap can find those that a consumer keeps here.
 	// It is off because strangers then spend upload and disk reads: turn it on where old blocks are kept for others (journal/streams.md).
 	Archive bool
@@ -84,13 +85,10 @@ func Run(ctx context.Context, c Config) (err error) {
 	if err := c.offer(services, node); err != nil {
 		return fmt.Errorf("services: %w", err)
 	}
-	for name, topic := range c.Topics {
-		if _, err := node.Subscribe(name, topic); err != nil {
-			return fmt.Errorf("topics: %w", err)
-		}
-	}
 
-	server, err := serve.Start(node, serve.Config{API: c.API, Metrics: c.Metrics, Pprof: c.Pprof, OtherFiles: c.OtherFiles, Logger: log})
+	server, err := serve.Start(node, serve.Config{
+		API: c.API, Metrics: c.Metrics, Pprof: c.Pprof, Topics: c.Topics, TopicConfig: c.TopicConfig, OtherFiles: c.OtherFiles, Logger: log,
+	})
 	if err != nil {
 		return err
 	}

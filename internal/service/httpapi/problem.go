@@ -49,6 +49,7 @@ var kinds = []struct {
 	{larkcast.ErrUnacknowledged, "unacknowledged", http.StatusGatewayTimeout},
 	{larkcast.ErrNotReady, "not_ready", http.StatusServiceUnavailable},
 	{larkcast.ErrUnavailable, "unavailable", http.StatusServiceUnavailable},
+	{larkcast.ErrNoSubscriber, "no_subscriber", http.StatusServiceUnavailable},
 	{larkcast.ErrSigner, "signer_failed", http.StatusServiceUnavailable},
 	{larkcast.ErrClosed, "stopping", http.StatusServiceUnavailable},
 	{larkcast.ErrBusy, "busy", http.StatusTooManyRequests},

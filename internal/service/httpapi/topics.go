@@ -2,10 +2,24 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"time"
 
 	"github.com/larkcast/larkcast"
 )
+
+// searchWait is the least time for which a post waits for a subscriber.
+const searchWait = 5 * time.Second
+
+func changeTopic(change func(ctx context.Context, topic string) error) endpoint {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := change(r.Context(), r.PathValue("topic")); err != nil {
+			return stopping(r, err)
+		}
+		return noContent(w, nil)
+	}
+}
 
 func (a api) post(w http.ResponseWriter, r *http.Request) error {
 	data, err := readBody(r, "message", larkcast.MaxMessageSize)
@@ -32,9 +46,20 @@ func (a api) postAll(w http.ResponseWriter, r *http.Request, messages ...[]byte)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), wait)
-	defer cancel()
-	if err := a.node.Post(ctx, r.PathValue("topic"), messages...); err != nil {
+	post := func(within time.Duration) error {
+		ctx, cancel := context.WithTimeout(r.Context(), within)
+		defer cancel()
+		return a.node.Post(ctx, r.PathValue("topic"), messages...)
+	}
+	// However short the wait, a topic's first post has time for its search.
+	if err = post(wait); errors.Is(err, larkcast.ErrNoSubscriber) && wait < searchWait {
+		ctx, cancel := context.WithTimeout(r.Context(), searchWait-wait)
+		defer cancel()
+		if err = a.node.Post(ctx, r.PathValue("topic")); err == nil {
+			err = post(0)
+		}
+	}
+	if err != nil {
 		return stopping(r, err)
 	}
 	return reply(w, http.StatusAccepted, map[string]int{"accepted": len(messages)})

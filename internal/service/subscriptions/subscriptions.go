@@ -1,0 +1,169 @@
+// Package subscriptions keeps the topics that a node reads for its API's callers. Their application runs by itself, and may not
+// notice that the node has restarted, so the names are saved in the data folder.
+package subscriptions
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/topics"
+	"github.com/larkcast/larkcast/internal/storage/durable"
+)
+
+// File is in the data folder, and has a name on each line.
+const File = "topics.txt"
+
+// Judges gives the settings for a topic. If it is nil, no topic has a judge.
+type Judges func(topic string) larkcast.TopicConfig
+
+// Set is safe for concurrent use.
+type Set struct {
+	node   *larkcast.Node
+	judges Judges
+	path   string
+
+	mu      sync.Mutex
+	saved   map[string]bool
+	doubted bool // the file may differ from that
+	open    map[string]*larkcast.Topic
+	leaving map[string]chan struct{} // closed once it has
+}
+
+// Open subscribes to the given topics, which it does not save, and to the saved ones.
+func Open(node *larkcast.Node, given []string, judges Judges) (*Set, error) {
+	s := &Set{
+		node: node, judges: judges, path: filepath.Join(node.DataDir(), File),
+		saved: map[string]bool{}, open: map[string]*larkcast.Topic{}, leaving: map[string]chan struct{}{},
+	}
+	for _, name := range given {
+		if err := s.subscribe(name); err != nil {
+			return nil, fmt.Errorf("topics: %w", err)
+		}
+	}
+	text, err := os.ReadFile(s.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for name := range strings.FieldsSeq(string(text)) {
+		if err := s.subscribe(name); err != nil {
+			return nil, fmt.Errorf("%s: %w. Take that name out of the file", s.path, err)
+		}
+		s.saved[name] = true
+	}
+	return s, nil
+}
+
+// subscribe does nothing if the node reads the topic, for whomever.
+func (s *Set) subscribe(name string) error {
+	var c larkcast.TopicConfig
+	if s.judges != nil {
+		c = s.judges(name)
+	}
+	topic, err := s.node.Subscribe(name, c)
+	if err == nil {
+		s.open[name] = topic
+	} else if errors.Is(err, topics.ErrSubscribed) {
+		return nil
+	}
+	return err
+}
+
+// lock takes mu, at a time when the topic is not being left.
+func (s *Set) lock(ctx context.Context, name string) error {
+	if err := topics.CheckName(name); err != nil {
+		return fmt.Errorf("%w: %w", larkcast.ErrInvalid, err)
+	}
+	for s.mu.Lock(); s.leaving[name] != nil; s.mu.Lock() {
+		left := s.leaving[name]
+		s.mu.Unlock()
+		select {
+		case <-left:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// save puts a name in the file, or takes it out.
+func (s *Set) save(name string, in bool) error {
+	if s.saved[name] == in && !s.doubted {
+		return nil
+	}
+	next := maps.Clone(s.saved)
+	if next[name] = true; !in {
+		delete(next, name)
+	}
+	err := durable.Change(s.path, []byte(strings.Join(append(slices.Sorted(maps.Keys(next)), ""), "\n")))
+	if errors.Is(err, durable.ErrUnknown) {
+		s.doubted = true
+		return fmt.Errorf("%w: %w", larkcast.ErrUnknownOutcome, err)
+	} else if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", larkcast.ErrDiskFull, err)
+	} else if err != nil {
+		return err
+	}
+	s.saved, s.doubted = next, false
+	return nil
+}
+
+// Add subscribes to a topic, now and at each start. It may be repeated.
+func (s *Set) Add(ctx context.Context, name string) error {
+	if err := s.lock(ctx, name); err != nil {
+		return err
+	}
+	defer s.mu.Unlock()
+	had := s.open[name] != nil
+	if err := s.subscribe(name); err != nil || s.open[name] == nil { // the program's own is not saved, or it would come back without its judge
+		return err
+	}
+	err := s.save(name, true)
+	if err != nil && !had {
+		_ = s.leave(name) // the disk's error matters more
+	}
+	return err
+}
+
+// Remove leaves a topic, as [larkcast.Topic.Close] does. It may be repeated.
+func (s *Set) Remove(ctx context.Context, name string) error {
+	if err := s.lock(ctx, name); err != nil {
+		return err
+	}
+	defer s.mu.Unlock()
+	if err := s.save(name, false); err != nil {
+		return err
+	} else if s.open[name] != nil {
+		return s.leave(name)
+	}
+	status, err := s.node.Status()
+	if slices.ContainsFunc(status.Topics, func(t larkcast.TopicStatus) bool { return t.Name == name && t.Subscribed }) {
+		return fmt.Errorf("%w: the Go program that runs the node has subscribed to %s, and only it can leave", larkcast.ErrInvalid, name)
+	}
+	return err
+}
+
+// leave lets go of mu while it waits.
+func (s *Set) leave(name string) error {
+	topic, left := s.open[name], make(chan struct{})
+	delete(s.open, name)
+	s.leaving[name] = left
+	s.mu.Unlock()
+	err := topic.Close()
+	s.mu.Lock()
+	delete(s.leaving, name)
+	close(left)
+	if err != nil {
+		return fmt.Errorf("the node has left %s, but %w", name, err)
+	}
+	return nil
+}

@@ -3,9 +3,14 @@ package larkcast_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
@@ -74,6 +79,8 @@ func TestClosingReportsPostsThatNobodyTook(t *testing.T) {
 	nodetest.Virtual(t, func(t *testing.T) {
 		node, err := larkcast.StartOn(t.Context(), nodetest.Machine(t), nodetest.New(t, 1).Members[0].Config)
 		nodetest.Must(t, err)
+		_, err = node.Subscribe("other", larkcast.TopicConfig{})
+		nodetest.Must(t, err)
 		topic, err := node.Subscribe("txs", larkcast.TopicConfig{})
 		nodetest.Must(t, errors.Join(err, node.Post(t.Context(), "txs", []byte("a")), node.Post(t.Context(), "other", []byte("b"))))
 		closed := make(chan error)
@@ -129,4 +136,144 @@ func TestATopicHasOneSubscriptionAtATime(t *testing.T) {
 		nodetest.Must(t, topic.Close()) // which is not the new one
 		wantMessages(t, stream, "meanwhile")
 	})
+}
+
+func hasNote(m *nodetest.Member, code string) bool {
+	s, _ := m.Status()
+	return slices.ContainsFunc(s.Notes, func(n larkcast.Note) bool { return n.Code == code })
+}
+
+func TestAPostThatTheSentriesCannotTakeIsRefusedAndNoted(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.New(t, 3).Members
+		sentry, stranger, hidden := m[0], m[1], m[2]
+		sentry.Config.PrivatePeers = []larkcast.Key{keyOf(t, hidden)}
+		hidden.Config.Sentries, hidden.Config.Bootstrap = []string{sentry.Start().Addr().String()}, []string{}
+		_, outside := subscribe(t, stranger.Start(), larkcast.TopicConfig{})
+		hidden.Start()
+		for _, subscribes := range []bool{false, true} {
+			if subscribes {
+				subscribe(t, hidden, larkcast.TopicConfig{})
+			}
+			err := hidden.Post(t.Context(), "txs", []byte("refused"))
+			if !errors.Is(err, larkcast.ErrNoSubscriber) || !strings.Contains(err.Error(), "sentries") || !hasNote(hidden, "no_subscriber") {
+				t.Fatalf("the post gave %v, or the note is missing", err)
+			}
+		}
+		subscribe(t, sentry, larkcast.TopicConfig{})
+		nodetest.Must(t, hidden.Post(t.Context(), "txs", []byte("taken")))
+		if wantMessages(t, outside, "taken"); hasNote(hidden, "no_subscriber") {
+			t.Error("the note has stayed")
+		}
+	})
+}
+
+func keyOf(t *testing.T, m *nodetest.Member) larkcast.Key {
+	key, err := larkcast.Init(m.Config.DataDir)
+	nodetest.Must(t, err)
+	return key
+}
+
+func TestNodesThatReadTheMostTopicsShareTheirConnections(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		all := nodetest.Running(t, 4)
+		var streams []*larkcast.MessageStream
+		for _, m := range all[1:] {
+			for i := range larkcast.MaxTopics {
+				_, err := m.Subscribe(fmt.Sprint("t", i), larkcast.TopicConfig{})
+				nodetest.Must(t, err)
+				stream, err := m.Messages(fmt.Sprint("t", i))
+				nodetest.Must(t, err)
+				streams = append(streams, stream)
+			}
+			if _, err := m.Subscribe("txs", larkcast.TopicConfig{}); !errors.Is(err, larkcast.ErrInvalid) {
+				t.Errorf("one topic too many gave %v", err)
+			}
+		}
+		_, further := subscribe(t, all[0], larkcast.TopicConfig{})
+		began := time.Now()
+		nodetest.Must(t, all[1].Post(t.Context(), "txs", []byte("unread")))
+		wantMessages(t, further, "unread")
+		for i := range larkcast.MaxTopics {
+			nodetest.Must(t, all[i%len(all)].Post(t.Context(), fmt.Sprint("t", i), fmt.Append(nil, i)))
+		}
+		for i, stream := range streams {
+			wantMessages(t, stream, fmt.Sprint(i%larkcast.MaxTopics))
+		}
+		t.Log("all came after", time.Since(began))
+		for _, m := range all {
+			if s, _ := m.Status(); s.Peers.StreamConnections > 2*(len(all)-1) || s.Drops["provider_rate"] > 0 {
+				t.Errorf("a node has %d connections, and the drops %v", s.Peers.StreamConnections, s.Drops)
+			}
+		}
+	})
+}
+
+// Each step is one of: a node subscribes, leaves, restarts, or posts. What is posted must reach all that then stay subscribed.
+func TestMessagesReachWhoeverSubscribesAmidRandomChanges(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		type place struct {
+			node  int
+			topic string
+		}
+		type subscription struct {
+			topic  *larkcast.Topic
+			stream *larkcast.MessageStream
+		}
+		seed := rand.Uint64()
+		t.Log("seed", seed)
+		rng, all, open := rand.New(rand.NewPCG(seed, 0)), nodetest.Running(t, 7), map[place]subscription{}
+		for step := range 120 {
+			p := place{rng.IntN(len(all)), fmt.Sprint("t", rng.IntN(3))}
+			m := all[p.node]
+			switch s, subscribed := open[p]; {
+			case rng.IntN(25) == 0:
+				_ = m.Close() // a post that only the node itself has read counts as unsent
+				maps.DeleteFunc(open, func(o place, _ subscription) bool { return o.node == p.node })
+				m.Start()
+			case rng.IntN(2) == 0:
+				data, readers := fmt.Sprint(p.topic, " ", step), 0
+				err := m.Post(t.Context(), p.topic, []byte(data))
+				for o, s := range open {
+					if o.topic == p.topic {
+						readers++
+						nodetest.Must(t, err)
+						awaitMessage(t, s.stream, p.topic, data)
+					}
+				}
+				if readers == 0 && !errors.Is(err, larkcast.ErrNoSubscriber) {
+					t.Fatalf("step %d: a post that nobody reads gave %v", step, err)
+				}
+			case subscribed:
+				_ = s.topic.Close() // likewise
+				delete(open, p)
+				time.Sleep(time.Second) // for its neighbours to hear of it
+			default:
+				topic, err := m.Subscribe(p.topic, larkcast.TopicConfig{})
+				nodetest.Must(t, err)
+				stream, err := m.Messages(p.topic)
+				nodetest.Must(t, err)
+				open[p] = subscription{topic, stream}
+			}
+		}
+	})
+}
+
+// awaitMessage passes over a topic's earlier messages, which a new subscriber gets too.
+func awaitMessage(t *testing.T, stream *larkcast.MessageStream, topic, want string) {
+	t.Helper()
+	for found := false; !found; {
+		messages, _, err := stream.Next(nodetest.Context(t))
+		if err != nil {
+			t.Fatalf("%q has not come: %v", want, err)
+		}
+		for _, m := range messages {
+			if found = found || string(m.Data) == want; !strings.HasPrefix(string(m.Data), topic+" ") {
+				t.Fatalf("%q came on %s", m.Data, topic)
+			}
+		}
+	}
 }

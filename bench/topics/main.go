@@ -2,6 +2,7 @@
 //
 // A tenth of the nodes post, the busiest twice as much as the second, and so on. Sends are counted against the seconds before the first post.
 // With -loud, other nodes also post as fast as they may, and the figures are still those of the first ones' messages.
+// With -topics, each node reads a few of many: see many.go.
 package main
 
 import (
@@ -51,7 +52,10 @@ func topology() (t *link.Topology, hub int) {
 func main() {
 	flag.Parse()
 	t, hub := topology()
-	if rig.Index() >= 0 {
+	if rig.Index() >= 0 && *topicCount > 0 {
+		runMember(t, hub)
+		return
+	} else if rig.Index() >= 0 {
 		runNode(t, hub)
 		return
 	}
@@ -61,6 +65,14 @@ func main() {
 		c.Stdout = &outputs[node]
 		return c
 	})
+	if *topicCount > 0 {
+		all := make([]diary, *nodes)
+		for i := range all {
+			rig.Must(0, json.Unmarshal(outputs[i].Bytes(), &all[i]))
+		}
+		reportMany(all)
+		return
+	}
 	all, byClass, posted := make([]result, *nodes), map[string][]result{}, 0
 	for i := range all {
 		rig.Must(0, json.Unmarshal(outputs[i].Bytes(), &all[i]))

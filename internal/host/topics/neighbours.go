@@ -164,9 +164,15 @@ func (t *Topic) stretch(pause time.Duration) time.Duration {
 	return t.share.stretch(pause)
 }
 
+func (t *Topic) rotation() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.share.rotation()
+}
+
 // dial reports whether a peer has answered.
 func (t *Topic) dial(ctx context.Context, peer ident.Key, scout bool) bool {
-	if !t.host.peers.beginDial(peer, wantDialed-t.lacking() < leastDialed) {
+	if !t.host.peers.beginDial(peer, wantDialed-t.lacking() < leastDialed, t.rotation()) {
 		return false
 	}
 	defer t.host.peers.endDial(peer)
@@ -204,7 +210,7 @@ func (t *Topic) keepLinked() {
 		if !sleep(t.life, rest-time.Since(dialed)) {
 			return
 		}
-		wait := min(t.stretch(max(time.Since(t.began)/2, time.Second)), rotateEvery)
+		wait := min(t.stretch(max(time.Since(t.began)/2, time.Second)), t.rotation())
 		wait = wait/2 + rand.N(wait)
 		if t.census(func(*link) bool { return true }) == 0 {
 			pause = min(pause, lonelyPause)

@@ -16,8 +16,8 @@ import (
 const (
 	// A node that favours so many peers dials another only for a topic with under leastDialed links.
 	favouredPeers, leastDialed = (fullTopics + 4) * wantDialed, wantDialed / 2
-	// A dialed peer is favoured for a time between these. Others then get its links, so the halves of a healed partition join.
-	leastFavour, mostFavour = 2 * rotateEvery, 10 * rotateEvery
+	// A dialed peer is favoured for so many rotations. Others then get its links, so the halves of a healed partition join.
+	leastFavour, mostFavour = 2, 10
 	// followEvery is the pause after a topic has dialed peers on their word.
 	followEvery = time.Second
 )
@@ -94,11 +94,11 @@ func (ps *peers) crowded(now time.Time) bool {
 }
 
 // beginDial reports whether a peer may be dialed. Then endDial must follow.
-func (ps *peers) beginDial(key ident.Key, needed bool) (ok bool) {
+func (ps *peers) beginDial(key ident.Key, needed bool, rotation time.Duration) (ok bool) {
 	now := time.Now()
 	ps.change(key, func(p *peer) {
 		if ok = p.isFavoured(now); !ok && (needed || !ps.crowded(now)) {
-			ok, p.favoured = true, now.Add(leastFavour+rand.N(mostFavour-leastFavour))
+			ok, p.favoured = true, now.Add(leastFavour*rotation+rand.N((mostFavour-leastFavour)*rotation))
 		}
 		if ok {
 			p.dials++

@@ -4,7 +4,8 @@ import "time"
 
 // A node spends on all its topics what fullTopics would take with the limits of one each.
 const (
-	fullTopics = 16
+	fullTopics     = 16
+	rotationsApart = 2 * time.Second
 	// A topic is busy once it takes more than one in busyPart of a limit on its memory.
 	busyPart = 2 * MaxTopics / fullTopics
 )
@@ -20,6 +21,11 @@ func (s share) memory(limit int) int { return limit / max(s.busy, fullTopics) * 
 // stretch returns the topic's pause between searches, for one that it would have by itself.
 func (s share) stretch(pause time.Duration) time.Duration {
 	return pause * time.Duration(max(s.topics, fullTopics)) / fullTopics
+}
+
+// rotation returns how often the topic replaces a link, once it is old.
+func (s share) rotation() time.Duration {
+	return max(rotateEvery, time.Duration(s.topics)*rotationsApart)
 }
 
 func (t *Topic) busy() bool {

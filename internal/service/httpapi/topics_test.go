@@ -5,9 +5,11 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
+	"github.com/larkcast/larkcast/internal/service/subscriptions"
 )
 
 // tryTopics has a node read its own posts.
@@ -19,6 +21,10 @@ func tryTopics(c *caller, m *nodetest.Member) {
 	c.call("POST /v1/topics/own/batch", `{"messages": ["Yg=="]}`, 202)
 	equal(c.T, []any{next("message")["from"], next("message")["data"]}, []any{m.Key(), "Yg=="})
 	closeUnheard(c.T, topic)
+	c.call("PUT /v1/topics/own", "", 204)
+	c.call("POST /v1/topics/own", "a", 202)
+	c.refused("DELETE /v1/topics/own", "", 504, "unacknowledged")
+	c.call("DELETE /v1/topics/own", "", 204)
 }
 
 func closeUnheard(t *testing.T, topic *larkcast.Topic) {
@@ -62,12 +68,48 @@ func TestPostsOverHTTPReachAnotherNodesStream(t *testing.T) {
 		})
 		equal(t, poster.json("GET /v1/status", "", 200)["topics"], []object{{"name": "txs", "subscribed": false, "peers": 1, "unsent": 0}})
 
+		poster.refused("POST /v1/topics/unheard", "a", 503, "no_subscriber")
+		unheard, err := m[0].Subscribe("unheard", larkcast.TopicConfig{})
+		must(t, err)
 		for i := range 8 {
 			poster.call("POST /v1/topics/unheard", longest[i:], 202)
 		}
 		poster.refused("POST /v1/topics/unheard?wait=50ms", "more", 429, "busy")
-		unheard, err := m[0].Subscribe("unheard", larkcast.TopicConfig{})
-		must(t, err)
 		closeUnheard(t, unheard)
+	})
+}
+
+func TestSubscriptionsChangeOverHTTPAndOutliveARestart(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.New(t, 2).Members
+		poster, reader := newCaller(t, m[0].Start()), newCaller(t, m[1].Start())
+		for _, method := range []string{"PUT", "DELETE"} {
+			reader.refused(method+" /v1/topics/a%20b", "", 400, "invalid")
+		}
+		for _, topic := range []string{"kept", "left", "kept"} {
+			reader.call("PUT /v1/topics/"+topic, "", 204)
+		}
+		next := reader.stream("/v1/events/topics/left")
+		poster.call("POST /v1/topics/left?wait=0", "a", 202)
+		next("message")
+		for range 2 {
+			reader.call("DELETE /v1/topics/left", "", 204)
+		}
+		next("")
+		time.Sleep(time.Second)
+		poster.refused("POST /v1/topics/left?wait=0", "b", 503, "no_subscriber")
+
+		_, err := m[1].Subscribe("programs", larkcast.TopicConfig{})
+		must(t, err)
+		reader.call("PUT /v1/topics/programs", "", 204)
+		reader.refused("DELETE /v1/topics/programs", "", 400, "invalid")
+
+		must(t, m[1].Close())
+		_, err = subscriptions.Open(m[1].Start().Node, []string{"given"}, nil)
+		must(t, err)
+		status, err := m[1].Status()
+		must(t, err)
+		equal(t, status.Topics, []larkcast.TopicStatus{{Name: "given", Subscribed: true}, {Name: "kept", Subscribed: true}})
 	})
 }

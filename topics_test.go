@@ -138,7 +138,7 @@ func TestATopicHasOneSubscriptionAtATime(t *testing.T) {
 	})
 }
 
-func hasNote(m *nodetest.Member, code string) bool {
+func showsNote(m *nodetest.Member, code string) bool {
 	s, _ := m.Status()
 	return slices.ContainsFunc(s.Notes, func(n larkcast.Note) bool { return n.Code == code })
 }
@@ -157,13 +157,13 @@ func TestAPostThatTheSentriesCannotTakeIsRefusedAndNoted(t *testing.T) {
 				subscribe(t, hidden, larkcast.TopicConfig{})
 			}
 			err := hidden.Post(t.Context(), "txs", []byte("refused"))
-			if !errors.Is(err, larkcast.ErrNoSubscriber) || !strings.Contains(err.Error(), "sentries") || !hasNote(hidden, "no_subscriber") {
+			if !errors.Is(err, larkcast.ErrNoSubscriber) || !strings.Contains(err.Error(), "sentries") || !showsNote(hidden, "no_subscriber") {
 				t.Fatalf("the post gave %v, or the note is missing", err)
 			}
 		}
 		subscribe(t, sentry, larkcast.TopicConfig{})
 		nodetest.Must(t, hidden.Post(t.Context(), "txs", []byte("taken")))
-		if wantMessages(t, outside, "taken"); hasNote(hidden, "no_subscriber") {
+		if wantMessages(t, outside, "taken"); showsNote(hidden, "no_subscriber") {
 			t.Error("the note has stayed")
 		}
 	})

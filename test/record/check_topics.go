@@ -20,6 +20,9 @@ func (v *verdict) messages(r *record) {
 			posts[p.First+i] = append(posts[p.First+i], p)
 		}
 	}
+	for _, p := range r.SubnetPosts {
+		posts[p.First] = append(posts[p.First], p)
+	}
 	// mayHave reports whether a node had posted a message, or had its judge's consent, or needs none.
 	mayHave := func(node int, m heardMessage) bool {
 		return node == subscribers[0] || r.ruled(node, accept, messageItem(m.Serial), m.At) ||
@@ -32,6 +35,7 @@ func (v *verdict) messages(r *record) {
 			v.breach("message_unjudged", "node %d had message %d at %v from %v, which had not accepted it", m.Node, m.Serial, m.At, m.From)
 		}
 	}
+	v.stays(r, trace)
 	for _, m := range r.Offered {
 		trace(m)
 	}
@@ -57,7 +61,7 @@ func (v *verdict) messages(r *record) {
 func (v *verdict) spread(r *record, l *life, posts map[int][]post, heard map[int]moment) {
 	for serial, all := range posts {
 		p := all[0]
-		if junkMessage(serial) || p.Status != http.StatusAccepted || p.From < l.Listening || l.To < p.To+reach {
+		if junkMessage(serial) || !slices.Contains(topics, p.Topic) || p.Status != http.StatusAccepted || p.From < l.Listening || l.To < p.To+reach {
 			continue
 		}
 		_, got := heard[serial]

@@ -7,14 +7,16 @@ import (
 
 // applications is the part of the record that -apps adds.
 type applications struct {
-	Rulings  map[string]moment // when a judge first gave a verdict on an item, by ruling
-	Judged   []event           // the blocks that judges were asked about
-	Offered  []heardMessage    // the messages that judges were asked about
-	Posts    []post
-	Requests []request
-	Served   []served
-	Searches []search
-	Glimpses []glimpse
+	Rulings     map[string]moment // when a judge first gave a verdict on an item, by ruling
+	Judged      []event           // the blocks that judges were asked about
+	Offered     []heardMessage    // the messages that judges were asked about
+	Posts       []post
+	SubnetPosts []post
+	Stays       []*stay
+	Requests    []request
+	Served      []served
+	Searches    []search
+	Glimpses    []glimpse
 }
 
 func ruling(node int, verdict, item string) string { return fmt.Sprint(node, " ", verdict, " ", item) }

@@ -78,6 +78,11 @@ func (w *world) runApplications(loaded context.Context, clients *sync.WaitGroup)
 	run(loaded, w.glimpse)
 	run(loaded, w.surge)
 	run(loaded, w.nodes[picky].loseJudge)
+	for _, n := range w.nodes {
+		if run(longer, n.postOnSubnets); slices.Contains(subscribers, n.index) {
+			run(longer, n.roam)
+		}
+	}
 }
 
 // stumbles reports whether an application fails this call, as it does one time in n while the faults last.

@@ -105,16 +105,13 @@ func (h *Host) makeRoom(in pool) bool {
 			}
 		}
 	}
-	if count < maxDialed {
+	all := slices.Collect(maps.Keys(targets))
+	spare := slices.DeleteFunc(slices.Clone(all), func(c *connection) bool { return !c.idle() })
+	if count < most[in].dialed && len(spare) < most[in].idle {
 		return true
 	}
 	// Failing that, one goes that only its peer holds. Strangers could otherwise stop all of this node's dials.
-	all := slices.Collect(maps.Keys(targets))
-	idle := leastUsed(all, (*connection).idle)
-	if idle == nil && count < most[in].dialed {
-		return true
-	}
-	idle = cmp.Or(idle, leastUsed(all, func(c *connection) bool { return c.streams == 0 }))
+	idle := cmp.Or(leastUsed(spare, (*connection).idle), leastUsed(all, func(c *connection) bool { return c.streams == 0 }))
 	if idle != nil {
 		delete(h.dialed, targets[idle])
 		h.evict(idle)

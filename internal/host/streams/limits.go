@@ -26,7 +26,7 @@ const (
 
 	// Ordinary connections that peers have opened.
 	maxAccepted, originAccepted, peerAccepted = 128, 16, 8
-	// maxDialed is those that this node has opened, or is opening. From so many in any pool, an idle one gives way to a new one.
+	// maxDialed is those that this node has opened, or is opening.
 	maxDialed = 128
 	// MaxStreams is how many streams a connection of one service has at once.
 	MaxStreams = 16
@@ -38,11 +38,11 @@ const (
 	connectionWindow = MaxStreams * maxWindow * 4 / 3
 )
 
-// most has the limits on each pool's connections: those dialed, and those accepted in all, of an origin and of a peer.
-var most = [...]struct{ dialed, accepted, origin, peer int }{
-	ordinary: {maxDialed, maxAccepted, originAccepted, peerAccepted},
-	shared:   {2 * MaxApart, 2 * MaxApart, 64, 2},
-	unshared: {2 * maxDialed, 4 * MaxApart, 256, 32},
+// most has the limits on each pool's connections: those dialed, the idle ones among them, and those accepted in all, of an origin and of a peer.
+var most = [...]struct{ dialed, idle, accepted, origin, peer int }{
+	ordinary: {maxDialed, maxDialed, maxAccepted, originAccepted, peerAccepted},
+	shared:   {2 * MaxApart, 4, 2 * MaxApart, 64, 2},
+	unshared: {2 * maxDialed, maxDialed, 4 * MaxApart, 256, 32},
 }
 
 // account is what one origin uses.

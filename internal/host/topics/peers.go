@@ -36,6 +36,7 @@ func markOf(topic string) mark {
 type peer struct {
 	links    []*link
 	dials    int       // those of the links that this node dialed, and the dials under way
+	chosen   time.Time // when it became favoured
 	favoured time.Time // until when
 	reads    []mark    // sorted
 	told     uint64    // the edition of this node's list that it has
@@ -93,12 +94,22 @@ func (ps *peers) crowded(now time.Time) bool {
 	return count >= favouredPeers
 }
 
+// awaited counts the newly dialed peers whose lists may yet spare a dial. The caller holds mu.
+func (ps *peers) awaited(now time.Time) (count int) {
+	for _, p := range ps.all {
+		if p.reads == nil && now.Sub(p.chosen) < followEvery {
+			count++
+		}
+	}
+	return count
+}
+
 // beginDial reports whether a peer may be dialed. Then endDial must follow.
 func (ps *peers) beginDial(key ident.Key, needed bool, rotation time.Duration) (ok bool) {
 	now := time.Now()
 	ps.change(key, func(p *peer) {
-		if ok = p.isFavoured(now); !ok && (needed || !ps.crowded(now)) {
-			ok, p.favoured = true, now.Add(leastFavour*rotation+rand.N((mostFavour-leastFavour)*rotation))
+		if ok = p.isFavoured(now); !ok && (!ps.crowded(now) || needed && ps.awaited(now) < fullTopics) {
+			ok, p.chosen, p.favoured = true, now, now.Add(leastFavour*rotation+rand.N((mostFavour-leastFavour)*rotation))
 		}
 		if ok {
 			p.dials++

@@ -239,6 +239,9 @@ func (n *node) stranger(key ...byte) stranger {
 		defer close(s.frames)
 		r := bufio.NewReader(c)
 		for f, err := readFrame(r); err == nil; f, err = readFrame(r) {
+			if f.kind == kindTopics { // which is the node's, and comes at any time
+				continue
+			}
 			select {
 			case s.frames <- f:
 			default:

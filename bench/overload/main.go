@@ -6,7 +6,6 @@
 //
 // The nodes are processes of this program, so that one can hold many keys. To compare two commits, build it in each.
 // It needs Linux and taskset, and strace for -sync. The bodies of old blocks are cut out of the nodes' files, so that a long run fits any disk.
-// A node's scan of its store finds that ten minutes after its start, so end such a run within 590 s.
 package main
 
 import (
@@ -32,7 +31,7 @@ var (
 	parent    = flag.String("dir", "/dev/shm", "where the nodes store")
 	firstPort = flag.Int("port", 22000, "")
 	profiles  = flag.String("profiles", "", "a folder for each node's profiles and last status")
-	counters  = flag.Bool("counters", false, "print the nodes' counters after each run")
+	counters  = flag.Bool("counters", false, "print the nodes' counters after each run, and with -every those of the node that is furthest behind")
 	nodeIndex = flag.Int("node", -1, "set by the command itself, for a node")
 )
 

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// settling lets the nodes measure their links, and draining is the longest wait for the last deliveries.
-	settling, draining = 2 * time.Second, 30 * time.Second
-	lookEvery          = 500 * time.Millisecond
+	// starting is the longest wait for readiness, and draining for the last deliveries. settling lets the nodes measure their links.
+	starting, settling, draining = 20 * time.Second, 2 * time.Second, 30 * time.Second
+	lookEvery                    = 500 * time.Millisecond
 )
 
 // look is the nodes at one moment.
@@ -91,6 +91,25 @@ func (l *load) printCounters(ctx context.Context) {
 	fmt.Println(" ", sums)
 }
 
+// printLaggard prints how many blocks each node's stream is behind the foremost, and the counters of the last.
+func (l *load) printLaggard(ctx context.Context) {
+	behind := make([]uint64, len(l.nodes))
+	l.mu.Lock()
+	for node, heads := range l.last {
+		for _, seq := range heads {
+			behind[node] += seq
+		}
+	}
+	l.mu.Unlock()
+	most, last := slices.Max(behind), slices.Index(behind, slices.Min(behind))
+	for node := range behind {
+		behind[node] = most - behind[node]
+	}
+	status, _ := l.nodes[last].Status(ctx) // one that has ended shows in the result
+	maps.DeleteFunc(status.Drops, func(_ string, count uint64) bool { return count < 100 })
+	fmt.Printf("          behind %v; node %d: lag %.2f s, saved %d, pulls %d, drops %v\n", behind, last, status.LagSeconds, status.Events["saved_blocks"], status.Events["live_pulls"], status.Drops)
+}
+
 func (l *load) watch(ctx context.Context, until time.Time) (looks []look, _ error) {
 	for printed := 0; time.Now().Before(until); time.Sleep(lookEvery) {
 		var k look
@@ -108,7 +127,9 @@ func (l *load) watch(ctx context.Context, until time.Time) (looks []look, _ erro
 		}
 		if looks = append(looks, k); *every > 0 && k.at.Sub(looks[printed].at) >= *every {
 			fmt.Printf("  %4.0f s: %s\n", k.at.Sub(looks[0].at).Seconds(), l.describe(looks[printed:]))
-			printed = len(looks) - 1
+			if printed = len(looks) - 1; *counters {
+				l.printLaggard(ctx)
+			}
 		}
 	}
 	return looks, nil

@@ -28,6 +28,7 @@ import (
 	"github.com/larkcast/larkcast/internal/service/client"
 	"github.com/larkcast/larkcast/internal/service/daemon"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // keptBytes is how much of its newest segments a node keeps whole.
@@ -102,7 +103,7 @@ func (n *network) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	deadline := time.Now().Add(20 * time.Second)
+	deadline := time.Now().Add(starting)
 	for i, node := range n.nodes {
 		for err := node.Ready(ctx); err != nil; err = node.Ready(ctx) {
 			if time.Sleep(50 * time.Millisecond); time.Now().After(deadline) {
@@ -153,7 +154,8 @@ func (n *node) usage() (cpu time.Duration, megabytes uint64, err error) {
 	return time.Duration((times.User + times.System) * float64(time.Second)), memory.RSS / 1e6, nil
 }
 
-// hollow frees the room of all but the newest segments. A node that then reads one takes its blocks for lost.
+// hollow frees the room of the segments that nobody reads: a node would take their blocks for lost. Peers read the newest.
+// The store's scan reads the oldest blocks of one key, which lie among those of all the others.
 func (n *node) hollow() error {
 	var segments []string // in the order of their numbers
 	err := filepath.WalkDir(n.dir, func(path string, _ fs.DirEntry, _ error) error {
@@ -162,8 +164,13 @@ func (n *node) hollow() error {
 		}
 		return nil
 	})
+	var stat unix.Stat_t
+	scanned := store.ScannedWithin(starting+settling+*duration+draining) * int64(*producers)
+	for ; scanned > 0 && len(segments) > 0 && err == nil; segments = segments[1:] {
+		err = unix.Stat(segments[0], &stat)
+		scanned -= stat.Size
+	}
 	for i, kept := len(segments)-1, int64(0); i >= 0 && err == nil; i-- {
-		var stat unix.Stat_t
 		if err = unix.Stat(segments[i], &stat); err != nil || stat.Size > 0 && stat.Blocks == 0 {
 			break
 		}

@@ -26,6 +26,14 @@ type Scanner struct {
 	overdraw int64  // bytes that the last steps have read beyond their share
 }
 
+// ScannedWithin returns the most bytes of blocks that a Scanner begins to read within some time of its start.
+func ScannedWithin(d time.Duration) int64 {
+	if d < passEvery {
+		return 0
+	}
+	return int64(1+(d-passEvery)/ScanEvery) * scanBytes
+}
+
 // NewScanner returns a Scanner, which is for one goroutine.
 func (s *Store) NewScanner(now env.Time) *Scanner { return &Scanner{store: s, began: now} }
 

@@ -28,6 +28,7 @@ var (
 	every     = flag.Duration("every", 0, "print a line this often")
 	cores     = flag.String("cores", "0-3 4-7 8-11 12-15", "the nodes take these in turn")
 	slowSync  = flag.Duration("sync", 0, "added to each sync of each node")
+	stopped   = flag.Float64("slow", 0, "the share of the time for which the last node but one is stopped")
 	parent    = flag.String("dir", "/dev/shm", "where the nodes store")
 	firstPort = flag.Int("port", 22000, "")
 	profiles  = flag.String("profiles", "", "a folder for each node's profiles and last status")

@@ -45,6 +45,7 @@ func measure(rate float64) (err error) {
 	work.Go(func() error { l.offerBlocks(ctx, rate, until); return nil })
 	work.Go(func() error { l.cast(ctx, until); return nil })
 	work.Go(func() (err error) { looks, err = l.watch(ctx, until); return err })
+	work.Go(func() error { return l.nodes[len(l.nodes)-2].stutter(until) })
 	for _, n := range l.nodes {
 		if *profiles != "" {
 			work.Go(func() error {

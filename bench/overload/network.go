@@ -140,6 +140,17 @@ func (n *network) close() error {
 	return os.RemoveAll(n.root)
 }
 
+// stutter makes the node slower than the others, as a busy host would.
+func (n *node) stutter(until time.Time) (err error) {
+	const period = 20 * time.Millisecond
+	for pause := time.Duration(*stopped * float64(period)); pause > 0 && err == nil && time.Now().Before(until); time.Sleep(period - pause) {
+		err = n.command.Process.Signal(syscall.SIGSTOP)
+		time.Sleep(pause)
+		err = errors.Join(err, n.command.Process.Signal(syscall.SIGCONT))
+	}
+	return err
+}
+
 // usage returns the node's processor time so far, and the memory that it has now.
 func (n *node) usage() (cpu time.Duration, megabytes uint64, err error) {
 	p := &process.Process{Pid: int32(n.command.Process.Pid)}

@@ -160,6 +160,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [batch-size](batch-size.md) | how many bytes share a sync |
 | [overload](overload.md) | a window clocked by receipts, refusing early, and why small blocks topped out |
 | [behind](behind.md) | why a node that is short of processors stays behind: one job a turn, and gaps in every stream |
+| [starved-sole-holder](starved-sole-holder.md) | why the only holder of a block sent a hundredth of its link while it was short of processors |
 | [publish-window](publish-window.md) | blocks that wait their turn, and making overload reach the caller |
 | [readers-take-turns](readers-take-turns.md) | keeping a thousand readers from starving their node |
 | [api-memory](api-memory.md) | bounding what all clients together can take |
@@ -265,6 +266,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `overtime-under-lag` | `7df049c9` | [votes-restart](votes-restart.md) |
 | `fetch-late-only-under-load` | `06daaf5d` | [old-votes-after-a-partition](bugs/old-votes-after-a-partition.md) |
 | `pushes-in-order` | `be87c88f` | [behind](behind.md) |
+| `unpromised-requests` | `54797c30` | [starved-sole-holder](starved-sole-holder.md) |
 | `sustained-rate-switches` | `54797c30` | [sustained-rate](sustained-rate.md) |
 | `claim-by-lag`, `wait-for-the-slowest` | `8283eae6` | [overload](overload.md) |
 | `catch-up-under-a-guard` | `cdfad283` | [catch-up-trips-a-known-guard](bugs/catch-up-trips-a-known-guard.md) |

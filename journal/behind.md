@@ -52,6 +52,4 @@ It is a sketch with a constant of its own, and no simulated test was run on it. 
 - **The starved machine among 10,000 nodes** did not cause the rise in `shred_of_unknown_block`, from 33,000 to 97,000. Its 80 nodes counted 222 of them, and 253 in the run before.
   They pulled 190 blocks, had 2,839 chunks that they no longer awaited, and got five times the duplicate votes. Why their blocks took 11 to 15 s is not traced.
 - **The restart of a slow machine** is not the first fault. Twelve seeds of `NodesThatShareASlowMachineAreInTimeAfterItsRestart` had 434 late arrivals without that patch and 441 with it, and 11 seeds fail either way.
-  In three of them a block is given up as unserved 20 times, which is where to look. With the patch, one node of the first seed was also ready without a block that a first answer had named.
-  That block was never confirmed, and its only holder was its producer, which had restarted on the slow machine. In 20 s it sent 1.2 copies, spread over 24 askers, and refused 551 pulls as `pull_uplink_busy`, so nobody got it whole.
-  Why its uplink counted as busy is not traced.
+  With the patch, one node of the first seed was also ready without a block that a first answer had named. That was [a fault of its own](starved-sole-holder.md).

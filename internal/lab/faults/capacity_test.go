@@ -1,12 +1,15 @@
 package faults_test
 
 import (
+	"maps"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
 )
@@ -31,10 +34,44 @@ func TestNodesThatShareASlowMachineAreInTimeAfterItsRestart(t *testing.T) {
 	onlyIfLong(t)
 	t.Parallel()
 	knownbug.Expect(t, "in reach")
+	keeps(t, restartOnASlowMachine(t), 2)
+}
+
+// restartOnASlowMachine has half of the nodes return after 30 s. Those with odd numbers share a slow machine.
+func restartOnASlowMachine(t *testing.T) *faults.Outcome {
 	p := must(plan.New(reference(40, 42*time.Second)))
 	p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: time.Second, For: 30 * time.Second, Nodes: p.Initial()[20:]})
 	machines := sim.Machines{PerMachine: 20, SlowEvery: 2, Slowdown: 3}
-	keeps(t, run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1, Machines: machines}}), 2)
+	return run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1, Machines: machines}})
+}
+
+// One of the nodes that return has a block whose push had hardly begun, and gets a turn about once a second.
+func TestAStarvedSoleHolderGetsItsBlockOutBeforeAnyStartGivesUp(t *testing.T) {
+	onlyIfLong(t)
+	t.Parallel()
+	o := restartOnASlowMachine(t)
+	for _, v := range o.Violations {
+		if v.Rule == check.ReadyEarly {
+			t.Error(v.Detail)
+		}
+	}
+	before, after := map[record.Block]int{}, map[record.Block]int{}
+	for _, n := range o.Record.Nodes {
+		for _, save := range n.Saves {
+			if after[save.Block]++; save.At < 31*time.Second {
+				before[save.Block]++
+			}
+		}
+	}
+	maps.DeleteFunc(before, func(_ record.Block, holders int) bool { return holders > 1 })
+	if len(before) == 0 {
+		t.Fatal("no block had a sole holder")
+	}
+	for b := range before {
+		if after[b] < len(o.Record.Nodes) {
+			t.Errorf("%d nodes have the sole holder's block", after[b])
+		}
+	}
 }
 
 // The chain takes 4 Mbit/s. To keep up, a node must save one block for each that is published. After an absence of 59

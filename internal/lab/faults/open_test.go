@@ -32,7 +32,6 @@ var openSchedules = map[string]check.Kind{
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
 	"72000301f":  check.Slow,
 	"142000628f": check.Slow,
-	"3094f":      check.Slow,
 	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.
 	"61000320f": check.Slow,
 	// A producer behind NAT is cut off with one reachable node. The other receipts would all come through that relay, and so do not count.

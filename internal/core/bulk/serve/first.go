@@ -53,14 +53,33 @@ func (s *Server) pollIfDue(h *block.Header, ref block.Ref, age time.Duration) {
 		s.Poll(h, 1, func(spread Spread) {
 			found := &polled{layout: h.Layout(), at: s.Env.Now(), whole: spread.Whole, out: spread.Stripes}
 			if earlier := s.first.blocks[ref]; earlier != nil {
-				// Stripes that count as spread may all lack the same shreds. Then nothing moves until they leave again.
-				if found.free = earlier.free; !earlier.moved && !earlier.whole && !found.whole {
-					found.out = wire.NewStripes(h.Layout().Stripes())
-				}
+				found.follow(earlier)
 			}
 			s.first.blocks[ref] = found
 		})
 	}
+}
+
+// follow has a poll take over from the one before it.
+func (b *polled) follow(earlier *polled) {
+	switch b.free = earlier.free; {
+	case b.whole || earlier.whole:
+	case !earlier.moved: // stripes that count as spread may all lack the same shreds, and then have to leave again
+		b.out = wire.NewStripes(b.layout.Stripes())
+	case b.layout == earlier.layout && !earlier.allOut(): // none leaves twice before each has left once
+		for i := range b.out {
+			b.out[i] |= earlier.out[i]
+		}
+	}
+}
+
+func (b *polled) allOut() bool {
+	for stripe := range b.layout.DataStripes() {
+		if !b.out.Has(stripe) {
+			return false
+		}
+	}
+	return true
 }
 
 // unspread returns what is known of a block that a poll has lately found not to have spread, or nil.
@@ -103,6 +122,15 @@ func (b *polled) sent(l block.Layout, parts []wire.Part, bytes int) {
 	for _, p := range parts {
 		if bytes -= partCost(l, p); bytes >= 0 {
 			b.out.Add(int(p.Stripe))
+		}
+	}
+}
+
+// unsent takes back what sent has noted for an answer that has not left whole.
+func (s *Server) unsent(g *grant) {
+	if b := s.first.blocks[g.pull.Block]; g.rare && b != nil && !b.whole {
+		for _, p := range g.parts(b.layout) {
+			b.out.Remove(int(p.Stripe))
 		}
 	}
 }

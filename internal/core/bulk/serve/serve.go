@@ -348,7 +348,7 @@ func (s *Server) send(g *grant, messages []wire.Message, done func()) {
 		class = wire.Repair
 	}
 	if !s.Uplink.Queue(uplink.Run{
-		To: g.to, Class: class, Block: g.pull.Block, Rank: int64(g.tier), Messages: messages,
+		To: g.to, Class: class, Block: g.pull.Block, Rank: int64(g.tier), Messages: messages, Rare: g.rare,
 		Wanted: func() bool {
 			if s.Env.Now() > deadline {
 				s.refuse(g.to, g.pull, wire.Busy, "drop_pull_stale")
@@ -357,8 +357,10 @@ func (s *Server) send(g *grant, messages []wire.Message, done func()) {
 			begun = true
 			return true
 		},
-		Left: func(bool) {
-			done()
+		Left: func(sent bool) {
+			if done(); !sent {
+				s.unsent(g)
+			}
 			s.release(g, begun)
 		},
 	}) {

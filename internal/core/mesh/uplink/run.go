@@ -22,6 +22,8 @@ type Run struct {
 	// Spare marks Live data that nobody needs unless other data is lost. It waits in a queue of its
 	// own, which waits for all other Live data, yields to Repair and is no part of any Backlog.
 	Spare bool
+	// Rare says that all nodes wait for the run, and that no other node can send it. A host that lags makes up more time for it.
+	Rare bool
 	// Joins lets the run take along others that wait for the same peer and are due soon after it. Their ranks
 	// must be times. Each separate send costs both ends a packet and a wake-up.
 	Joins bool

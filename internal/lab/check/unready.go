@@ -181,6 +181,12 @@ func (c *checker) mayAsk(n, other *node) spans {
 // checkUnready holds that refusing work is no way to pass.
 func (c *checker) checkUnready(n *node) {
 	end := c.plan.End
+	for _, idle := range (spans{{0, end}}).without(n.ready) {
+		due := n.mayWait.latest(idle.to).to
+		if wait := deadline - (due - idle.to); due > idle.from && idle.to < end && wait > deadline/2 {
+			c.result.LongestWait = max(c.result.LongestWait, wait)
+		}
+	}
 	for _, idle := range (spans{{-c.plan.Warmup, end}}).without(n.ready).without(n.mayWait) {
 		if idle.length() <= c.record.Tolerance+c.record.StatusLag {
 			continue

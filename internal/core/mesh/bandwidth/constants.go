@@ -168,6 +168,8 @@ const (
 	// Its limit is guardRoom times the rate that had come, or the load since. Less makes blocks slower, and more trips smaller guards again.
 	// At least leastGuarded bytes a second count as having come. The shortest limit lasts briefGuard, for half of which peers are told of it.
 	guardRoom, leastGuarded, briefGuard = 2, 4 * wire.Mbit, 2 * lastingHold
+	// Until a second bar, it brings all the blocks that the node lacks within backlogTime.
+	backlogTime = longestBar / 2
 	// An overrun of under briefTime corrects no limit, and so long a silence is no outage.
 	briefTime = 20 * time.Millisecond
 )

@@ -40,6 +40,8 @@ type Estimator struct {
 	Demand func() float64
 	// VoteDemand is the same for the votes alone.
 	VoteDemand func() float64
+	// Backlog returns the bytes of the blocks that the node is fetching.
+	Backlog func() int
 
 	env    *env.Env
 	table  peer.Table
@@ -105,7 +107,7 @@ func New(c Config) *Estimator {
 	e.up.majority, e.down.majority = upMajority, downMajority
 	e.up.cuts, e.down.cuts = "link_cuts", "link_down_cuts"
 	none := func() float64 { return 0 }
-	e.Demand, e.VoteDemand, e.Tell = none, none, func() {}
+	e.Demand, e.VoteDemand, e.Backlog, e.Tell = none, none, func() int { return 0 }, func() {}
 	e.recall(c.Remembered)
 	return e
 }

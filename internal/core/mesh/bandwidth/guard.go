@@ -104,6 +104,14 @@ func (g *guard) trip(now env.Time) {
 // limit follows the load, and does not grow with use: each try of a higher rate would cut the node off again.
 func (g *guard) limit() float64 { return max(g.rate, guardRoom*g.mean, leastLimit) }
 
+// allowFor makes room for the bytes that the node lacks, unless a second bar has borne the limit out. A guard would then bar the
+// node once more, but after one bar an outage is the likelier cause.
+func (g *guard) allowFor(backlog int) {
+	if g.hold < lastPause {
+		g.rate = max(g.rate, float64(backlog)/backlogTime.Seconds())
+	}
+}
+
 // heedGuard takes a datagram, and keeps the downlink within the guard's limit.
 func (e *Estimator) heedGuard(at env.Time, carrier wire.Type, bytes int) {
 	data := bytes
@@ -118,6 +126,7 @@ func (e *Estimator) heedGuard(at env.Time, carrier wire.Type, bytes int) {
 		e.down.guarded = true
 		e.Tell()
 	case e.down.guarded && e.down.limits(now):
+		e.guard.allowFor(e.Backlog())
 		e.down.found, e.down.until = max(e.guard.limit(), guardRoom*e.Demand()), min(e.down.until, e.guard.until)
 	}
 }

@@ -46,6 +46,17 @@ func TestAGuardsLimitMakesRoomForTheLoad(t *testing.T) {
 	}
 }
 
+func TestOnlyAFirstBarLeavesRoomForABacklog(t *testing.T) {
+	const backlog = 60_000_000
+	var g guard
+	for bar, room := range []bool{true, false} {
+		g.barAfter(1e6)
+		if g.allowFor(backlog << (2 * bar)); (uplink.Duration(backlog<<(2*bar), g.limit()) <= backlogTime) != room {
+			t.Errorf("after bar %d the limit is %.0f Mbit/s", bar, g.limit()/wire.Mbit)
+		}
+	}
+}
+
 func TestOnlyBarsInARowAfterSmallBurstsSetALimit(t *testing.T) {
 	var g guard
 	for range 3 {

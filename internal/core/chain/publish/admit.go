@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/bulk/window"
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -85,7 +86,25 @@ func (ks *Keys) waitsForNetwork(p *publisher) bool {
 	}
 	ks.held = ks.node.Now()
 	ks.resume.Within(recheck)
+	ks.remind()
 	return true
+}
+
+// sentConfirm is a Confirm, and when it last left.
+type sentConfirm struct {
+	*wire.Confirm
+	at env.Time
+}
+
+// remind asks again for the receipts that the window waits for. It needs more of them than a confirmation, after which
+// nothing else would replace those that are lost.
+func (ks *Keys) remind() {
+	if r := &ks.latest; r.Confirm != nil && ks.node.Now()-r.at >= firstChase {
+		r.at = ks.node.Now()
+		for _, to := range ks.node.Bulk.Window.Silent(r.Block) {
+			ks.node.Uplink.Send(to, wire.Control, r.Confirm)
+		}
+	}
 }
 
 // leaving returns the drafts of the other keys that have been let through, and are not pushed yet.
@@ -107,22 +126,40 @@ func (ks *Keys) served(p *publisher) {
 }
 
 // networkBusy reports whether earlier blocks, with some that are about to follow, take so much of the uplink or the
-// network that a new one has to wait. A node that is cut off knows only the rate at which the few that
-// are left receive, which says nothing of its uplink.
+// network that a new one has to wait.
+//
+// A late block may have found no relays. It then leaves in answers to pulls, which a new push would all but shut out.
+// So nothing of its debt is forgiven, and a new one also waits for what is queued, unless a few slow peers are all that is left.
+// See journal/late-arrivals.md.
 func (ks *Keys) networkBusy(following window.Load) bool {
-	up, _ := ks.node.Uplink.Rates()
-	more := pushCopies * float64(following.Bytes)
-	slow := ks.drainUnsent()+uplink.Duration(int(more), up) > pushAhead && !ks.memory.CutOff()
-	return slow || ks.unsent+more > pushAheadBytes || ks.node.Bulk.Window.Full(following)
+	more, queued := pushCopies*float64(following.Bytes), ks.drainUnsent()
+	needed, link := queued, ks.node.Uplink
+	if ks.late() {
+		if needed = ks.unsent; link.Backlog(wire.Live)+link.Backlog(wire.Repair) > 0 && !ks.memory.CutOff() {
+			return true
+		}
+	}
+	slow := uplink.Duration(int(needed+more), ks.uplinkRate()) > pushAhead
+	return slow || queued+more > pushAheadBytes || ks.node.Bulk.Window.Full(following)
 }
 
-// drainUnsent returns how much longer the unconfirmed blocks need the uplink, at its present rate.
-// That is never more than really waits there.
-func (ks *Keys) drainUnsent() time.Duration {
+// drainUnsent takes the time that has passed off the debt of the unconfirmed blocks. It returns how much of the rest really waits in the uplink.
+func (ks *Keys) drainUnsent() (queued float64) {
 	now := ks.node.Now()
-	up, _ := ks.node.Uplink.Rates()
-	ks.unsent = max(0, ks.unsent-up*(now-ks.unsentAt).Seconds())
-	ks.unsent = min(ks.unsent, float64(ks.node.Uplink.Backlog(wire.Live)))
-	ks.unsentAt = now
-	return uplink.Duration(int(ks.unsent), up)
+	ks.unsent, ks.unsentAt = max(0, ks.unsent-ks.uplinkRate()*(now-ks.unsentAt).Seconds()), now
+	return min(ks.unsent, float64(ks.node.Uplink.Backlog(wire.Live)))
+}
+
+// late reports whether a block of any key is.
+func (ks *Keys) late() bool {
+	return slices.ContainsFunc(ks.keys, func(p *publisher) bool { return len(p.pending) > 0 && p.pending[0].late(ks.node.Now()) })
+}
+
+// uplinkRate returns the bytes a second that the uplink is taken to carry. A node that is cut off sees only the rate at which
+// the few that are left receive, so it keeps to the one from before.
+func (ks *Keys) uplinkRate() float64 {
+	if up, _ := ks.node.Uplink.Rates(); up > ks.up || up < ks.up && !ks.memory.CutOff() {
+		ks.up = up
+	}
+	return ks.up
 }

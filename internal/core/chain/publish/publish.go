@@ -42,11 +42,13 @@ type Keys struct {
 	held       env.Time     // when a draft was last found waiting for the links or the window, or zero
 	overloaded bool         // a draft has been refused for the queue, and drafts are still being held
 	drafts     int
-	bytes      int      // of the drafts
-	encoded    int      // of those beyond queued
-	unsent     float64  // bytes that the unconfirmed blocks were taken to need at unsentAt
-	unsentAt   env.Time // see drainUnsent
-	question   uint32   // names the latest question to sentries about a key; never zero once one is asked
+	bytes      int         // of the drafts
+	encoded    int         // of those beyond queued
+	unsent     float64     // bytes that the unconfirmed blocks were taken to need at unsentAt
+	unsentAt   env.Time    // see drainUnsent
+	up         float64     // see uplinkRate
+	latest     sentConfirm // see remind
+	question   uint32      // names the latest question to sentries about a key; never zero once one is asked
 	resume     *env.Timer
 	retry      *env.Timer
 	// confirmedEarlier has, for some keys, the highest block that an earlier run reported as confirmed.

@@ -48,7 +48,7 @@ func (ks *Keys) chase(p *publisher, b *pending) {
 	}
 	ks.requestReceipts(p, b)
 	// While keepers fetch, the receipts are late for that cause, and each relay would pick as many more.
-	late := ks.node.Now()-b.since >= lastChase && !ks.receipts.AwaitsKeepers(ks.logs.Of(p.Key))
+	late := b.late(ks.node.Now()) && !ks.receipts.AwaitsKeepers(ks.logs.Of(p.Key))
 	if short && b.round == nil && !b.outOfSamples && !b.confirm.Relay && !ks.node.Table.Reachable() && late {
 		ks.beginRound(p, b)
 	}

@@ -40,8 +40,8 @@ func isSlow(r check.Rule) bool { return r.Kind() == check.Slow }
 // Each of these has been late, and no fix was made for it. journal/bugs/schedules-that-pass-only-by-timing.md has the causes.
 func TestSchedulesThatPassOnlyByTimingAreAllInTime(t *testing.T) {
 	onlyIfLong(t)
-	names := []string{"35044a", "81h", "139h", "5001109f", "72000645f", "72000930f", "99300450f", "99300774f", "99300897f", "92000053f", "210200f"}
-	someFail(t, names, isSlow, func(t *testing.T, name string) []check.Violation {
+	names := []string{"35044a", "81h", "139h", "5001109f", "72000645f", "72000930f", "99300450f", "99300774f", "99300897f", "210200f"}
+	someFail(t, append(names, closeCalls...), isSlow, func(t *testing.T, name string) []check.Violation {
 		return counted(run(t, named(name)[0].draw()))
 	})
 }

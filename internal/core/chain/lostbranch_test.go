@@ -73,3 +73,23 @@ func TestAReaderFarAboveItsNodesCheckpointGetsNoRepeats(t *testing.T) {
 		t.Errorf("%d blocks came again", len(got))
 	}
 }
+
+// The reader's anchors are at 64 and 128, and the node has nothing between its old blocks and its checkpoint.
+func TestBlocksBelowALaterCheckpointAreNotRepeated(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 1)
+	n := w.nodes[4]
+	w.history(1, 100, 100)
+	n.kill()
+	var later []*block.Header
+	for range 90 {
+		later = append(later, w.nodes[0].publish(100))
+	}
+	_, left := resume(t, w.nodes[0], nil)
+	n.restartAt(nil, positionOf(later[84]))
+	fetched := false
+	n.env.After(time.Minute, func() { fetched = n.holds(later[:28]...) && !n.holds(later[28]) && n.holds(later[85:]...) })
+	if got := n.readFor20Minutes(left); len(got) > 0 || !fetched {
+		t.Errorf("%d blocks came again; the node has fetched just those up to the anchor: %v", len(got), fetched)
+	}
+}

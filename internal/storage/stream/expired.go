@@ -182,6 +182,11 @@ func (f *Follower) seekVersions(l *lane) {
 			children = append(children, store.Position{Producer: l.Producer, Seq: seq})
 		}
 	}
+	if _, last := l.Doubtful(); last > l.Began() { // only the blocks up to the reader's next anchor can show whether it has had these
+		if held, found := f.store.RangeFrom(l.Producer, last); found && f.store.Leases.Spared(l.Producer, held.Last+1) {
+			children = append(children, store.Position{Producer: l.Producer, Seq: held.Last + 1})
+		}
+	}
 	if all := slices.Concat(l.expired.sought, parents, children); len(all) > 0 {
 		open := f.store.Leases.WantVersions(f.versions, all...)
 		l.expired.sought = slices.DeleteFunc(l.expired.sought, func(p store.Position) bool { return !slices.Contains(open, p) })

@@ -52,6 +52,7 @@ func (c *watchedClient) FinalizeBlock(ctx context.Context, r *abci.RequestFinali
 
 // Commit runs under the mempool's lock, which CometBFT keeps until the mempool has the block too.
 func (c *watchedClient) Commit(ctx context.Context, r *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	c.node.stamps.committing()
 	defer c.node.applied.Store(c.finalized)
 	return c.Client.Commit(ctx, r)
 }

@@ -2,6 +2,7 @@ package cometbft
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/cometbft/cometbft/mempool"
@@ -29,6 +30,9 @@ func (n *Node) chainHeight() int64 {
 // offerTx returns what precedes a mempool's entry on its way to a peer, and whether the peer is to get it.
 func (n *Node) offerTx(p *streamPeer, tx types.Tx) (prefix []byte, due bool) {
 	s := n.stamps.of(tx, n.chainHeight)
+	if slices.Contains(s.holders, p) {
+		return nil, false
+	}
 	if p.stamping.Load() {
 		prefix = encodeStamp(s.height)
 		if clock := *p.clock.Load(); len(clock) > 0 && !s.left.IsZero() {
@@ -54,9 +58,10 @@ func (n *Node) offerTx(p *streamPeer, tx types.Tx) (prefix []byte, due bool) {
 func (ps *peers) takeOffered(p *streamPeer, tx types.Tx, message []byte) {
 	id := idOf(tx)
 	s, fresh := ps.admitOffered(id, message)
-	if !fresh {
+	if !fresh || ps.stamps.noteCopy(id, p) { // the reactor would hash a copy twice more, and print it
 		return
 	}
+	s.id = id
 	ps.checking[id[0]].Lock()
 	defer ps.checking[id[0]].Unlock()
 	ps.stamps.offer(tx, s, func() {

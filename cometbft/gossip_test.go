@@ -425,3 +425,17 @@ func TestNoncesThatComeFromSeveralPeersAtOnceKeepTheirOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestATransactionIsNotSentBackToAPeerWhoseCopyCameLater(t *testing.T) {
+	e, node, _ := oneOfFour(t, func(*embedded) {})
+	first, second, other := e.gossiper(e.startPlain(1)), e.gossiper(e.startPlain(2)), e.gossiper(e.startPlain(3))
+	other.tell(node, 0)
+	first.send(cometbft.Stamp(0), "copied=1")
+	other.expect(cometbft.Stamp(0) + "copied=1")
+	second.send(cometbft.Stamp(0), "copied=1")
+	second.send(cometbft.Stamp(0), "own=1")
+	other.expect(cometbft.Stamp(0) + "own=1")
+	first.send(cometbft.Stamp(0), "new=1")
+	second.tell(node, 0)
+	second.expect(cometbft.Stamp(0) + "new=1")
+}

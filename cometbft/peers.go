@@ -35,6 +35,8 @@ const (
 	minSearchPause, maxSearchPause = 250 * time.Millisecond, 8 * time.Second
 	// Peers are swapped about once a minute. Otherwise the sides of a long partition would keep to themselves after it.
 	searchesPerSwap = 10
+	// queuedTxs may wait for each peer. With CometBFT's one, each transaction takes a switch of goroutines. Each may be max_tx_bytes.
+	queuedTxs = 4
 )
 
 // peerReactors get the peers. The consensus reactor gets none, and so gossips nothing.
@@ -62,6 +64,7 @@ func (n *Node) connectPeers(limits *config.P2PConfig) error {
 			for _, channel := range r.GetChannels() {
 				if channel.ID == mempool.MempoolChannel {
 					channel.RecvMessageCapacity += maxStampSize
+					channel.SendQueueCapacity = queuedTxs
 				}
 				ps.channels, ps.owners = append(ps.channels, channel), append(ps.owners, r)
 			}

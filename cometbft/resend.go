@@ -76,6 +76,7 @@ func (n *Node) keepDisplaced(block *abci.RequestFinalizeBlock, results []*abci.E
 				s.at = time.Time{}
 			}
 			if !s.post {
+				n.stamps.forgetHolders(entry)
 				n.displaced.add(displacedEntry{entry, block.Height, s.at, time.Now()}, n.comet.Config().Mempool.Size)
 			}
 		}

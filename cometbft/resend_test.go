@@ -2,6 +2,8 @@ package cometbft_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -72,7 +74,7 @@ func TestASentryThatIsCutOffPassesOnWhenATransactionLeft(t *testing.T) {
 
 // offerAroundAFailure gives a validator two copies of a transaction that has failed, both with a stamp from before that.
 // One left before the failure and is a repeat. The other left after it.
-func offerAroundAFailure(t *testing.T, restart bool) {
+func offerAroundAFailure(t *testing.T, whileStopped func(*testnet.Node)) {
 	const failing = "validator/nobody"
 	c := planChain(t, 2, testnet.Plan{Validators: 1})
 	c.start(0)
@@ -84,8 +86,9 @@ func offerAroundAFailure(t *testing.T, restart bool) {
 	nodetest.Until(t, "it is committed", func() bool { return len(c.committed(0)) > 0 })
 	c.await(0, 2, nil)
 	after, left := peer.clock(), time.Now()
-	if restart {
+	if whileStopped != nil {
 		must(t, c.nodes.Stop())
+		whileStopped(c.nodes[0])
 		c.start(0)
 		c.await(0, 1, nil)
 		peer = c.gossiper(cut)
@@ -103,12 +106,19 @@ func offerAroundAFailure(t *testing.T, restart bool) {
 }
 
 func TestWhatLeftAfterItsFailureIsCommittedAgainThoughItsStampIsOlder(t *testing.T) {
-	offerAroundAFailure(t, false)
+	offerAroundAFailure(t, nil)
 }
 
 func TestAPeerThatHasRestartedSinceTakesWhatLeftAfterItsFailure(t *testing.T) {
+	offerAroundAFailure(t, func(*testnet.Node) {})
+}
+
+// A node that was away when the block came knows no more than one that has lost its record.
+func TestAPeerThatNeverKnewTheHeightTakesWhatLeftAfterItsFailure(t *testing.T) {
 	knownbug.Expect(t, "the chain has [validator/nobody between last]")
-	offerAroundAFailure(t, true)
+	offerAroundAFailure(t, func(n *testnet.Node) {
+		must(t, os.RemoveAll(filepath.Join(n.Comet.DBDir(), "larkcast_heights.db")))
+	})
 }
 
 // failingApp fails each transaction in its block. It holds up the check of "slow" until the test lets it go on.

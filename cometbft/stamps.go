@@ -5,6 +5,7 @@ import (
 	"math"
 	"reflect"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,10 @@ type stamp struct {
 	at     time.Time // when it was made
 	left   time.Time // when the submission first left a node, or earlier. It is zero if that is unknown.
 	post   bool      // it came by the topic, or with a postField, which peers of 977975b4 need
+
+	id      txID          // of one that a peer has offered, until it is among the pooled
+	commits int           // that the application had made when it entered
+	holders []*streamPeer // whose copies the mempool has not been shown
 }
 
 // stamps goes by the address of a transaction's memory, since the mempool keeps the slice that it was given and nothing else of ours.
@@ -25,6 +30,38 @@ type stamps struct {
 	mu      sync.Mutex
 	all     map[uintptr]*stamp
 	offered map[uintptr]stamp // on their way to the mempool. Most are copies that its cache refuses, and need no more than this.
+	// pooled has the entries that have come from peers since the last commit, and have been seen in the mempool.
+	// Only a commit takes one out, so its cache would refuse their copies.
+	pooled  map[txID]*stamp
+	commits int
+}
+
+// noteCopy reports whether a peer's transaction is among the pooled, which is then not sent back to it.
+func (s *stamps) noteCopy(id txID, from *streamPeer) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	entry := s.pooled[id]
+	if entry != nil && !slices.Contains(entry.holders, from) {
+		entry.holders = append(entry.holders, from)
+	}
+	return entry != nil
+}
+
+// committing runs while the mempool is locked for a commit.
+func (s *stamps) committing() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	clear(s.pooled)
+	s.commits++
+}
+
+// forgetHolders has an entry offered to every peer.
+func (s *stamps) forgetHolders(tx types.Tx) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if entry := s.all[addressOf(tx)]; entry != nil {
+		entry.id, entry.holders = txID{}, nil
+	}
 }
 
 func addressOf(tx types.Tx) uintptr { return reflect.ValueOf(tx).Pointer() }
@@ -60,10 +97,10 @@ func (s *stamps) entering(tx types.Tx) (_ stamp, offered bool) {
 // store is called with mu held.
 func (s *stamps) store(tx types.Tx, to stamp) {
 	if s.all == nil {
-		s.all = map[uintptr]*stamp{}
+		s.all, s.pooled = map[uintptr]*stamp{}, map[txID]*stamp{}
 	}
 	address := addressOf(tx)
-	to.at, s.all[address] = time.Now(), &to
+	to.at, to.commits, s.all[address] = time.Now(), s.commits, &to
 	runtime.AddCleanup(&tx[0], func(old *stamp) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -84,7 +121,11 @@ func (s *stamps) of(tx types.Tx, chainHeight func() int64) stamp {
 	if s.all[address] == nil {
 		s.store(tx, stamp{height: chainHeight(), left: time.Now()})
 	}
-	return *s.all[address]
+	entry := s.all[address]
+	if entry.id != (txID{}) && entry.commits == s.commits {
+		s.pooled[entry.id], entry.id = entry, txID{}
+	}
+	return *entry
 }
 
 // stampField begins a mempool's message, before the stamp's height. It also begins the StatusResponse of a node that takes stamps.

@@ -26,6 +26,22 @@ func TestAStampLastsAsLongAsItsEntry(t *testing.T) {
 	}
 }
 
+func TestOnlyAnEntryThatNoCommitCanHaveTakenOutStandsForItsCopies(t *testing.T) {
+	var s stamps
+	enter := func(tx []byte) { s.offer(tx, stamp{id: idOf(tx)}, func() { s.entering(tx) }) }
+	refused, pooled, slow := nodetest.Random(100), nodetest.Random(100), nodetest.Random(100)
+	enter(refused)
+	enter(pooled)
+	enter(slow)
+	if s.of(pooled, nil); s.noteCopy(idOf(refused), nil) || !s.noteCopy(idOf(pooled), nil) {
+		t.Error("a copy is dropped for a transaction that was never seen in the mempool, or not for one that was")
+	}
+	s.committing()
+	if s.of(slow, nil); s.noteCopy(idOf(pooled), nil) || s.noteCopy(idOf(slow), nil) {
+		t.Error("a copy is dropped after a commit")
+	}
+}
+
 func FuzzStamp(f *testing.F) {
 	for _, seed := range []string{Stamp(300) + postField, Stamp(300)[:2], Stamp(1) + Clock(-1), Stamp(-1), Stamp(-1)[:10] + "\xff\x01", ""} {
 		f.Add([]byte(seed))

@@ -75,8 +75,33 @@ Six real processes shared three cores of an overloaded machine, and two of them 
 | Mean peak memory, MiB | 231, 222, 231 | 240, 224, 235 |
 | Transactions a second, if `CheckTx` takes 1 ms | 678, 689 | 693, 687 |
 
-So a slow `CheckTx` costs nothing more: CometBFT's local clients make one call at a time anyway. **Nodes that are short of CPU commit 20 to 34% less.** That is not fixed.
+So a slow `CheckTx` costs nothing more: CometBFT's local clients make one call at a time anyway. **Nodes that are short of CPU committed 20 to 34% less,** until [copies were made cheap](#winning-it-back).
 
 A profile gave about 15% to the stamps and the index, much of it for weak pointers and for copies that the cache then refused. Stamps now go by address, and only an entry gets one. Copies wait only for copies of the same transaction, and byte counters are looked up once.
 On six cores the CPU was 144 and 149 µs before, and 131 to 145 with all but the counters, where `977975b4` took 93 to 105. That gain is hardly more than the noise, and no change was measured alone. What is left is spread over the index, the stamps and the garbage collector.
 The connector of `977975b4` on the later Larkcast took 87 and 89 µs, against 70 and 84, so a part may lie outside the connector.
+
+## Winning it back
+
+A model measured again with [this program](alternatives/cometbft-txrate.patch): six validators on loopback and three cores, of which three keep 8,000 transactions of 235 bytes in their mempools. The builds ran in turn, for 11 s each, on a machine that had other work.
+
+The profile showed that the stamps themselves were not the largest cost. Most transactions that a node gets are copies. For each, CometBFT's reactor hashes the bytes twice more, and prints them in hex for a log line that is dropped.
+That costs `977975b4` as much, so it is where the stamps' price could be won back. The connector has the hash already, and now answers for a copy itself while it is sure that the mempool's cache would refuse it:
+the entry came since the last commit, and the reactor has offered it to some peer, so it passed `CheckTx`. It then also remembers not to send it back. About half of the cache's work went.
+
+| build | transactions a second | CPU for each on each node, µs |
+| --- | --- | --- |
+| `977975b4` | 5,588, 6,028, 5,720 | 85, 79, 84 |
+| with stamps | 4,842, 5,343, 4,827 | 102, 92, 103 |
+| and cheap copies | 5,682, 5,752, 5,506 | 86, 81, 85 |
+| and a send that tries without a timer first (not kept) | 5,582, 5,699, 5,490 | 82, 84, 87 |
+| and 16 transactions queued for a peer, in place of one (not kept: up to 16 MiB a peer) | 6,128, 5,722, 6,373 | 78, 84, 75 |
+
+| a second series | | |
+| --- | --- | --- |
+| `977975b4` | 5,833, 5,846, 5,745 | 83, 79, 81 |
+| cheap copies | 5,725, 5,293, 5,550 | 82, 80, 84 |
+| **and 4 queued** | 6,094, 5,366, 5,772 | 76, 77, 81 |
+
+In the second round of that series our two builds got only 2.5 of the three cores. So the loss of 13% is gone, within the noise, and there is no gain beyond it.
+A third of the CPU is still CometBFT's connection, with one message for each transaction and peer. Batches would need a new format for the stamps, and were not built.

@@ -42,8 +42,11 @@ Blocks that come in time keep nothing, so a chain that runs normally sends no mo
 
 ## What is left
 
-A peer that has restarted since, or was cut off too, does not know the height of that time. If all are such, a resend from a cut's first 4 s is still lost.
-To take it in doubt would repeat failed transactions after each restart. `APeerThatHasRestartedSinceTakesWhatLeftAfterItsFailure` is expected to fail. Not tried: to save the times of the heights.
+A peer that had restarted since did not know the height of that time. It now saves when it learned of each height, on its wall clock and without a sync, and `APeerThatHasRestartedSinceTakesWhatLeftAfterItsFailure` passes.
+If that clock is stepped forward while the node is down, the stamps of that time are too high, and the cache and `CheckTx` decide.
+
+A peer that was down or cut off too never knew it. If all are such, a resend from a cut's first 4 s is still lost: `APeerThatNeverKnewTheHeightTakesWhatLeftAfterItsFailure`.
+To take it in doubt would repeat failed transactions after each restart.
 A node whose wall clock is behind by more than the cut lasts takes no block for late.
 
 ## Tests

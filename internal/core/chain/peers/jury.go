@@ -13,6 +13,9 @@ import (
 // A start that has no majority of its own rests on ready peers, which may be cut off with it. So it has a panel
 // of them, the jury, make sure that they still hear most of their contacts.
 
+// fullJury is the seats once some peer is outnumbered. Near a half, a panel's verdict is a matter of chance.
+const fullJury = 64
+
 // SeatJury picks the jury among some rows, or dismisses it if those are a majority. Sentries need no seat: each is asked, and one is enough.
 func (mem *Memory) SeatJury(has func(*Row) bool) {
 	if mem.jury = nil; mem.node.Table.BehindSentries() {
@@ -22,8 +25,12 @@ func (mem *Memory) SeatJury(has func(*Row) bool) {
 	if mem.hadMajority {
 		return
 	}
+	seats := log.Panel
+	if slices.ContainsFunc(mem.heads.Rows(), func(r *Row) bool { return r.Outnumbered }) {
+		seats = fullJury
+	}
 	for _, r := range mem.heads.Rows() {
-		if len(mem.jury) < log.Panel && has(r) && r.Vouches() && !slices.Contains(mem.node.PrivatePeers, r.Peer.Key) {
+		if len(mem.jury) < seats && has(r) && r.Vouches() && !slices.Contains(mem.node.PrivatePeers, r.Peer.Key) {
 			mem.jury = append(mem.jury, r)
 		}
 	}

@@ -19,7 +19,7 @@ import (
 
 type options struct {
 	Validators int    `default:"4" help:"How many validators to run, from 1 to 32. One more node is no validator, and serves the RPC."`
-	Port       uint16 `default:"26657" help:"The RPC's TCP port, and the first of the nodes' UDP ports."`
+	Port       uint16 `default:"26657" help:"The RPC's port. The nodes take the ones after it."`
 	Heights    uint32 `help:"Stop after so many blocks. With 0, run until interrupted."`
 }
 
@@ -34,7 +34,7 @@ func main() {
 
 // run keeps the nodes' folders only after a failure.
 func (o options) run(ctx context.Context, out io.Writer) error {
-	if o.Validators < 1 || o.Validators > 32 || o.Port == 0 || int(o.Port)+o.Validators > 65535 {
+	if o.Validators < 1 || o.Validators > 32 || o.Port == 0 || int(o.Port)+o.Validators >= 65535 {
 		return errors.New("--validators must be from 1 to 32, and --port must leave a port for each node")
 	}
 	dir, err := os.MkdirTemp("", "cometlark")
@@ -43,14 +43,15 @@ func (o options) run(ctx context.Context, out io.Writer) error {
 	}
 	plan := testnet.Plan{Dir: dir, Validators: o.Validators, Extension: 32}
 	for i := range o.Validators + 1 {
-		plan.Addresses = append(plan.Addresses, fmt.Sprint("127.0.0.1:", int(o.Port)+i))
+		plan.Addresses = append(plan.Addresses, fmt.Sprint("127.0.0.1:", int(o.Port)+1+i))
 	}
 	net, err := testnet.Create(plan)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "The nodes and their logs are in %s. Try:\n  curl '%s/broadcast_tx_commit?tx=\"bird=lark\"'\n  curl '%[2]s/abci_query?data=\"bird\"'\n", dir, plan.Addresses[0])
-	net[o.Validators].Comet.RPC.ListenAddress = "tcp://" + plan.Addresses[0]
+	rpc := fmt.Sprint("127.0.0.1:", o.Port)
+	fmt.Fprintf(out, "The nodes and their logs are in %s. Try:\n  curl '%s/broadcast_tx_commit?tx=\"bird=lark\"'\n  curl '%[2]s/abci_query?data=\"bird\"'\n", dir, rpc)
+	net[o.Validators].Comet.RPC.ListenAddress = "tcp://" + rpc
 	if err = o.follow(ctx, net, out); ctx.Err() != nil {
 		err = nil // an interrupt is the usual end
 	}

@@ -45,6 +45,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [assumptions](assumptions.md) | runs that need different answers and look the same, and a second reader's verdict on each |
 | [second-reading-of-replaced-tests](second-reading-of-replaced-tests.md) | whether each replaced test is as strict, and the bugs that were planted to find out |
 | [second-reading-of-wide-blocks](second-reading-of-wide-blocks.md) | the same for the work on wide blocks and groups of votes, and a review of the cipher, midstates, parity and pooled bodies |
+| [losses-checked-again](losses-checked-again.md) | which rows had no attempt, what the acceptance scripts that fail show, and the last changed tests |
 | [wide-blocks-on-real-processes](wide-blocks-on-real-processes.md) | a tester's runs of wide blocks, upgrades, faults and overload on real processes, and what they left out |
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
 | [crowds](crowds.md) | thousands of callers at a bootstrap node, and the pings after a mass failure |
@@ -272,6 +273,8 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `catch-up-under-a-guard` | `cdfad283` | [catch-up-trips-a-known-guard](bugs/catch-up-trips-a-known-guard.md) |
 | `refute-a-jam` | `5b9430a5` | [jitter-and-a-partition-look-like-a-jam](bugs/jitter-and-a-partition-look-like-a-jam.md) |
 | `await-the-seal` | `d704a913` | [joiner-takes-blocks-before-the-seal](bugs/joiner-takes-blocks-before-the-seal.md) |
+| `cometbft-txrate` | `5ff9c6ab` | [cometbft-stamps](cometbft-stamps.md#winning-it-back) |
+| `starts-near-a-half` | `5ff9c6ab` | [ready-on-one-side-of-a-partition](bugs/ready-on-one-side-of-a-partition.md#near-a-half) |
 | `catch-up-waits-for-votes` | `b4cd4232` | [votes-restart](votes-restart.md) |
 | `fixed-lean-push` | `7542aaab` | [lean-push](lean-push.md) |
 | `one-deadline-always` | `3d95c15d` | [one-deadline](one-deadline.md) |

@@ -53,3 +53,19 @@ A jury of one subnet and a joiner with long round trips were suspected too. Neit
 ## Two parts were withdrawn
 
 The rules for [a tie](half-die-and-no-restart-is-ready.md) and for [homes](home-unready-among-seven-of-ten.md) kept restarts unready in plain use.
+
+## Near a half
+
+"Within a few percent" had not been measured. A model cut 40 to 50 of 101 simulated nodes off, or killed them, and restarted a node among the cut-off ones or the survivors. There were [eight random sides](../alternatives/starts-near-a-half.patch) of each size.
+
+| jury | ready in a minority of 40, 44, 47, 50 | never ready after so many had died |
+| --- | --- | --- |
+| 8, as before | 0, 0, 6, 4 | 0, 0, 0, 4 |
+| 24 | 0, 0, 7, 4 | 0, 0, 0, 4 |
+| 64 | 0, 0, 1, 4 | none |
+| **8, and 64 once a peer is outnumbered** | 0, 0, 1, 4 | none |
+
+The last costs a sound network nothing. An earlier series had 18 runs of each kind, with 44 to 50 neighbouring nodes. There 64 seats cut the wrong starts from 9 to 3 and the hangs from 4 to none.
+Letting a quarter of the eight overrule the rest failed: 8 wrong starts and 5 hangs. That 24 seats gain nothing is not explained, and larger networks were not tried.
+
+What is left is the jurors' own samples, which cannot tell 50 from 51. Only a count of all nodes could, and nobody has a list of them.

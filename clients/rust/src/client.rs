@@ -97,23 +97,24 @@ impl Client {
 
     /// Waits, without a limit, until the node answers. Its streams deliver from then on.
     pub async fn wait_up(&self) -> Result<Status> {
-        self.wait_for(|_| true).await
+        let mut outage = Outage::of("waiting for the node");
+        loop {
+            match self.status().await {
+                Err(cause) if cause.is_transient() => outage.log(&cause),
+                settled => return settled,
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
     }
 
-    /// Waits, without a limit, until the node can publish and vote.
+    /// Waits, without a limit, until the node can publish and vote. It fails if the node is down: see [`wait_up`](Self::wait_up).
     ///
     /// If your judge needs earlier blocks to decide on later ones, follow meanwhile, or the node never gets there.
     pub async fn wait_ready(&self) -> Result<Status> {
-        self.wait_for(|status| status.ready).await
-    }
-
-    async fn wait_for(&self, wanted: fn(&Status) -> bool) -> Result<Status> {
         loop {
-            match self.status().await {
-                Ok(status) if wanted(&status) => return Ok(status),
-                Ok(status) => log::debug!("waiting for the node: {:?}", status.notes),
-                Err(cause) if cause.is_transient() => log::warn!("waiting for the node: {cause}"),
-                Err(cause) => return Err(cause),
+            let status = self.status().await?;
+            if status.ready {
+                return Ok(status);
             }
             tokio::time::sleep(PAUSE).await;
         }
@@ -187,6 +188,24 @@ impl Client {
 impl fmt::Debug for Client {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.debug_tuple("Client").field(&self.address).finish()
+    }
+}
+
+/// Logs why something is tried again and again, whenever the cause changes.
+pub(crate) struct Outage {
+    what: &'static str,
+    cause: String,
+}
+
+impl Outage {
+    pub(crate) fn of(what: &'static str) -> Self {
+        Self { what, cause: String::new() }
+    }
+
+    pub(crate) fn log(&mut self, cause: &Error) {
+        if std::mem::replace(&mut self.cause, cause.to_string()) != self.cause {
+            log::warn!("{}: {cause}", self.what);
+        }
     }
 }
 

@@ -18,8 +18,9 @@ use tokio::{
     task::JoinHandle,
 };
 
+use crate::client::{Outage, PAUSE};
 use crate::{BlockId, Client, Code, Error, Gap, Hash, Key, Position, Positions, Result};
-use crate::{client::PAUSE, encoding, events::Events};
+use crate::{encoding, events::Events};
 
 /// How many bodies are fetched at once, and how many more may wait for the application.
 const AHEAD: usize = 16;
@@ -77,7 +78,7 @@ pub enum Event {
     Conflict(Conflict),
     /// Where [`Client::follow_retained`] begins.
     Start,
-    /// The gap that you gave to [`Blocks::skip`].
+    /// The gap that [`Blocks::skip_gap`] has passed.
     Skipped(Gap),
 }
 
@@ -98,7 +99,8 @@ pub struct Blocks {
     /// None until the node has said where its history begins.
     positions: Option<Positions>,
     reader: Option<Reader>,
-    skipped: Option<Gap>,
+    /// The gap at which the stream stands, and whether the application does without its blocks.
+    gap: Option<(Gap, bool)>,
 }
 
 impl Client {
@@ -126,29 +128,34 @@ impl Blocks {
     async fn open(node: &Client, positions: Option<Positions>) -> Result<Self> {
         let events = connect(node, positions.as_ref()).await?;
         let reader = Reader::spawn(node.clone(), async { Ok(events) });
-        Ok(Self { node: node.clone(), positions, reader: Some(reader), skipped: None })
+        Ok(Self { node: node.clone(), positions, reader: Some(reader), gap: None })
     }
 
     /// Waits for the next step, also while the node is down. It is cancel safe.
     ///
     /// An error moves nothing, so another call tries again from the same place. [`Error::Gap`] says that blocks are
-    /// missing: get your state from elsewhere, ask again later, or [`skip`](Self::skip) them.
+    /// missing: get your state from elsewhere, ask again later, or [skip them](Self::skip_gap).
     pub async fn next(&mut self) -> Result<Step> {
-        let step = match self.skipped.take() {
-            Some(gap) => Step { reached: vec![gap.passed()], event: Event::Skipped(gap) },
-            None => self.read().await?,
+        let result = match self.gap.take_if(|(_, skip)| *skip) {
+            Some((gap, _)) => Ok(Step { reached: gap.passed(), event: Event::Skipped(gap) }),
+            None => self.read().await,
         };
+        self.gap = if let Err(Error::Gap(gap)) = &result { Some((Gap::clone(gap), false)) } else { None };
+        let step = result?;
         self.positions.get_or_insert_default().extend(step.reached.iter().cloned());
         Ok(step)
     }
 
-    /// Does without the blocks of the gap that [`next`](Self::next) has just returned.
-    /// The next step is [`Event::Skipped`], with the position to store.
-    pub fn skip(&mut self, gap: Gap) {
-        (self.skipped, self.reader) = (Some(gap), None);
+    /// Does without the blocks of the gap that [`next`](Self::next) has last returned, and of its `others`.
+    /// The next step is [`Event::Skipped`], with the positions to store. After any other result it does nothing.
+    pub fn skip_gap(&mut self) {
+        if let Some((_, skip)) = &mut self.gap {
+            (*skip, self.reader) = (true, None);
+        }
     }
 
     async fn read(&mut self) -> Result<Step> {
+        let mut outage = Outage::of("following blocks again");
         loop {
             let reader = self.reader.get_or_insert_with(|| {
                 let (node, positions) = (self.node.clone(), self.positions.clone());
@@ -166,7 +173,7 @@ impl Blocks {
             if !cause.is_transient() && !matches!(cause.code(), Some(Code::NotFound | Code::Expired)) {
                 return Err(cause);
             }
-            log::warn!("following blocks again: {cause}");
+            outage.log(&cause);
         }
     }
 }

@@ -63,12 +63,22 @@ pub struct Gap {
     pub first: u64,
     /// The last.
     pub last: u64,
+    /// The gaps of other producers that the node knows of too.
+    #[serde(default)]
+    pub others: Vec<Gap>,
     lineage: String,
 }
 
 impl Gap {
-    /// The position of a reader that does without these blocks.
-    pub(crate) fn passed(&self) -> Position {
-        Position { producer: self.producer, seq: self.last, hash: Hash([0; 32]), lineage: self.lineage.clone() }
+    /// The positions of a reader that does without all these blocks.
+    pub(crate) fn passed(&self) -> Vec<Position> {
+        let all = std::iter::once(self).chain(&self.others);
+        all.map(|gap| Position {
+            producer: gap.producer,
+            seq: gap.last,
+            hash: Hash([0; 32]),
+            lineage: gap.lineage.clone(),
+        })
+        .collect()
     }
 }

@@ -165,12 +165,12 @@ impl Producer {
                 Err(cause) => return Err(cause),
             };
             let other = match refusal.code {
-                Code::WrongSeq => refusal.next,
+                Code::WrongSeq | Code::Ambiguous => refusal.next,
                 Code::Signed if self.replaces => refusal.refused,
                 Code::LostBlock if self.replaces => refusal.lost,
                 _ => None,
             };
-            draft.replace = refusal.code != Code::WrongSeq;
+            draft.replace = matches!(refusal.code, Code::Signed | Code::LostBlock);
             (seq, left) = (other.ok_or(Error::Refused(refusal))?, left - 1);
         }
     }

@@ -12,7 +12,7 @@ use reqwest::Method;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::json;
 
-use crate::client::{PAUSE, millis};
+use crate::client::{Outage, PAUSE, millis};
 use crate::encoding::{Base64, Time};
 use crate::{Client, Hash, Key, Proof, Result, Vote, events::Events};
 
@@ -179,6 +179,7 @@ struct MissedData {
 
 impl Reader {
     async fn next(&mut self) -> Result<VoteEvent> {
+        let mut outage = Outage::of("reading votes again");
         loop {
             let cause = match self.read().await {
                 Ok(Some(event)) => return Ok(event),
@@ -189,7 +190,7 @@ impl Reader {
             if !cause.is_transient() {
                 return Err(cause);
             }
-            log::warn!("reading votes again: {cause}");
+            outage.log(&cause);
         }
     }
 

@@ -184,13 +184,15 @@ async fn a_sibling_comes_as_a_block_and_only_once() {
 async fn a_gap_stops_the_stream_until_it_is_skipped() {
     let network = Network::new();
     let (mut producer, mut peer) = (network.node("a"), network.node("b"));
-    network.write(&[producer.key], "confirmations = 1");
+    network.write(&[producer.key, peer.key], "confirmations = 1");
     start(&mut [&mut producer, &mut peer]).await;
-    for seq in 1..=3 {
-        producer.client.publish(seq, &draft(seq.to_string())).await.unwrap();
+    for node in [&producer, &peer] {
+        for seq in 1..=3 {
+            node.client.publish(seq, &draft(seq.to_string())).await.unwrap();
+        }
     }
     // Every disk is lost, and the network goes on from a checkpoint.
-    let checkpoint = producer.cursor_after(3);
+    let checkpoint = producer.cursor_after(6);
     for node in [&mut producer, &mut peer] {
         node.kill();
         fs::remove_dir_all(node.data.join("store")).unwrap();
@@ -198,17 +200,34 @@ async fn a_gap_stops_the_stream_until_it_is_skipped() {
         node.flags([format!("--checkpoint={checkpoint}")]);
     }
     start(&mut [&mut producer, &mut peer]).await;
-    producer.client.publish(4, &draft("4")).await.unwrap();
+    for node in [&producer, &peer] {
+        node.client.publish(4, &draft("4")).await.unwrap();
+    }
 
     let mut stored = Positions::default();
     let mut blocks = peer.client.follow(stored.clone()).await.unwrap();
-    let Err(Error::Gap(gap)) = soon("a gap", blocks.next()).await else { panic!("no gap") };
-    assert_eq!((gap.producer, gap.first, gap.last), (producer.key, 1, 3));
-    assert!(matches!(soon("the gap again", blocks.next()).await, Err(Error::Gap(again)) if again == gap));
-    blocks.skip(*gap);
-    assert!(matches!(event(&mut blocks, &mut stored).await, Event::Skipped(_)));
-    for mut blocks in [peer.client.follow(stored.clone()).await.unwrap(), blocks] {
-        assert_eq!(block(&mut blocks, &mut stored).await.body, "4");
+    blocks.skip_gap(); // it has told of none yet
+    let mut missing = BTreeSet::from([producer.key, peer.key]);
+    let mut delivered = BTreeSet::new();
+    while delivered.len() < 2 {
+        match soon("a gap or a block", blocks.next()).await {
+            Err(Error::Gap(_)) => {
+                assert!(matches!(soon("the gap again", blocks.next()).await, Err(Error::Gap(_))));
+                blocks.skip_gap();
+                let Event::Skipped(gap) = event(&mut blocks, &mut stored).await else { panic!("no skip") };
+                for gap in gap.others.iter().chain([&gap]) {
+                    assert!(missing.remove(&gap.producer) && (gap.first, gap.last) == (1, 3), "{gap}");
+                }
+            }
+            Ok(Step { event: Event::Block(Block { id, .. }), .. }) => {
+                assert!(id.seq == 4 && !missing.contains(&id.producer) && delivered.insert(id.producer), "{id:?}");
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+    let mut resumed = peer.client.follow(stored.clone()).await.unwrap();
+    for _ in delivered {
+        assert_eq!(block(&mut resumed, &mut stored).await.body, "4");
     }
 }
 
@@ -420,7 +439,7 @@ async fn tcp_needs_the_token() {
     assert_eq!(block(&mut blocks, &mut Positions::default()).await.body, "over TCP");
 
     let stranger = Client::tcp(address, "not the token of this node").unwrap();
-    assert_eq!(stranger.wait_ready().await.unwrap_err().code(), Some(Code::Unauthorized));
+    assert_eq!(stranger.wait_up().await.unwrap_err().code(), Some(Code::Unauthorized));
     assert_eq!(stranger.follow_retained().await.unwrap_err().code(), Some(Code::Unauthorized));
 }
 
@@ -441,7 +460,7 @@ async fn bad_input_gets_a_clear_error() {
     let damaged = serde_json::json!([{ "producer": node.key, "seq": 1, "hash": Hash::of("x"), "lineage": "lAj3" }]);
     assert_eq!(client.follow(serde_json::from_value(damaged).unwrap()).await.unwrap_err().code(), Some(Code::Invalid));
 
-    let nowhere = Client::unix(network.path("nowhere")).unwrap().follow_retained().await.unwrap_err();
+    let nowhere = Client::unix(network.path("nowhere")).unwrap().wait_ready().await.unwrap_err();
     assert!(nowhere.is_transient() && nowhere.to_string().contains("nowhere/api.sock: No such file"), "{nowhere}");
     for client in
         [Client::unix("long/".repeat(30)), Client::tcp("http://node:1", "token"), Client::tcp("node:1", "a\nb")]

@@ -97,8 +97,13 @@ async fn ask_peer(node: &Client, from: u64, attempt: usize) -> Result<Vec<Commit
 impl Validator {
     async fn run(mut self) -> Result<()> {
         // It reads before the node is ready, since only earlier blocks tell the judges whose the later ones are.
-        let mut blocks = self.node.follow(self.store.positions()?).await?;
-        let mut votes = self.node.votes(VoteOptions::default()).await?;
+        let (mut blocks, mut votes) = loop {
+            let (blocks, votes) = (self.node.follow(self.store.positions()?), self.node.votes(VoteOptions::default()));
+            match tokio::try_join!(blocks, votes) {
+                Err(cause) if cause.is_transient() => time::sleep(STALL).await, // it has died since it was up
+                opened => break opened?,
+            }
+        };
         let (answers, mut fetched) = mpsc::channel(1);
         let (mut tick, mut stall) = (time::interval(TICK), time::interval(STALL));
         stall.set_missed_tick_behavior(time::MissedTickBehavior::Delay);
@@ -108,7 +113,7 @@ impl Validator {
             let mut is_behind = false;
             tokio::select! {
                 step = blocks.next() => match step {
-                    Err(Error::Gap(gap)) => blocks.skip(*gap), // the commits come from a peer
+                    Err(Error::Gap(_)) => blocks.skip_gap(), // the commits come from a peer
                     step => self.take(step?)?,
                 },
                 event = votes.next() => match event? {

@@ -1,9 +1,9 @@
-//! The chain on real nodes, through a kill and a forked key.
+//! The chain on real nodes, through kills and a forked key.
 
 #[path = "../../../tests/support/mod.rs"]
 mod support;
 
-use std::{collections::BTreeMap, fs, path::PathBuf, process::Command};
+use std::{collections::BTreeMap, fs, path::PathBuf, process::Command, time::Duration};
 
 use larkcast::{Draft, Key};
 use support::{Network, Node, Process, output, until};
@@ -36,6 +36,10 @@ impl Validator {
 
     async fn start(&mut self, peers: &[String]) {
         self.node.start(peers).await;
+        self.start_program();
+    }
+
+    fn start_program(&mut self) {
         let mut command = Command::new(CHAIN);
         command.arg("run").arg(&self.dir).arg(self.dir.with_file_name("genesis.json")).env("RUST_LOG", "info");
         self.program = Some(Process::spawn(&mut command, &self.dir.join("chain")));
@@ -73,13 +77,13 @@ async fn advance(validators: &mut [Validator], heights: u64, when: &str) {
 }
 
 fn addresses(validators: &[Validator]) -> Vec<String> {
-    validators.iter().map(|validator| validator.node.address.clone()).collect()
+    let running = validators.iter().filter(|validator| validator.node.process.is_some());
+    running.map(|validator| validator.node.address.clone()).collect()
 }
 
-async fn run_through_faults(header_version: u8) {
-    // Each committee has four of five keys, and so outlasts one fault.
-    let (network, names) = (Network::new(), ["a", "b", "c", "d", "e"]);
-    let mut all: Vec<_> = names.iter().map(|name| Validator::new(&network, name)).collect();
+/// Starts a chain whose committees have four of five keys, and so outlast one fault.
+async fn start_chain(network: &Network, header_version: u8) -> Vec<Validator> {
+    let mut all = Vec::from(["a", "b", "c", "d", "e"].map(|name| Validator::new(network, name)));
     let keys: Vec<_> = all.iter().map(|validator| validator.key).collect();
     network.write(&keys[..4], &format!("header_version = {header_version}"));
     let genesis = serde_json::json!({ "candidates": keys, "committee": 4, "epoch": 4, "pace_ms": 100 });
@@ -89,6 +93,12 @@ async fn run_through_faults(header_version: u8) {
         all[i].start(&peers).await;
     }
     advance(&mut all, 5, "a change of the committee").await;
+    all
+}
+
+async fn run_through_faults(header_version: u8) {
+    let network = Network::new();
+    let mut all = start_chain(&network, header_version).await;
 
     until("the transactions", async || {
         for tx in (0..10).map(|i| format!("pay {i}")).chain(["steal".into()]) {
@@ -123,12 +133,18 @@ async fn run_through_faults(header_version: u8) {
     twin.start(&addresses(&all)).await;
     all.push(twin);
     let has_sibling =
-        |validator: &Validator| validator.lines("sibling").contains(&vec![keys[2].to_string(), "1".into()]);
+        |validator: &Validator| validator.lines("sibling").contains(&vec![all[2].key.to_string(), "1".into()]);
     until("both versions at every validator", async || all.iter().all(has_sibling)).await;
     advance(&mut all, 12, "commits while two validators sign for one key").await;
 
+    assert_agreement(&mut all);
+    assert!(all.iter().all(|validator| validator.txs() == 10));
+}
+
+/// Ends the validators, and compares all that they have committed.
+fn assert_agreement(all: &mut [Validator]) {
     let mut agreed = BTreeMap::new();
-    for validator in &mut all {
+    for validator in all {
         validator.kill();
         let commits = validator.lines("commit");
         assert!(
@@ -143,7 +159,6 @@ async fn run_through_faults(header_version: u8) {
                 commit[0]
             );
         }
-        assert_eq!(validator.txs(), 10);
     }
 }
 
@@ -155,4 +170,36 @@ async fn the_chain_agrees_through_kills_and_a_forked_key_with_header_version_2()
 #[tokio::test(flavor = "multi_thread")]
 async fn the_chain_agrees_through_kills_and_a_forked_key_with_header_version_3() {
     run_through_faults(3).await;
+}
+
+/// Faults overlap, so the chain may halt meanwhile. `SEED` draws other ones.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_chain_agrees_through_random_kills() {
+    let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
+    let (network, mut random) = (Network::new(), fastrand::Rng::with_seed(seed));
+    let mut all = start_chain(&network, random.u8(2..=3)).await;
+    for _ in 0..30 {
+        tokio::time::sleep(Duration::from_millis(random.u64(..600))).await;
+        let victim = random.usize(..all.len());
+        match random.u8(..5) {
+            0 => all[victim].node.kill(),
+            1 => all[victim].program = None,
+            _ => revive(&mut all, victim).await,
+        }
+    }
+    for i in 0..all.len() {
+        revive(&mut all, i).await;
+    }
+    advance(&mut all, 8, "commits after the last fault").await;
+    assert_agreement(&mut all);
+}
+
+async fn revive(all: &mut [Validator], i: usize) {
+    if all[i].node.process.is_none() {
+        let peers = addresses(all);
+        all[i].node.start(&peers).await;
+    }
+    if all[i].program.is_none() {
+        all[i].start_program();
+    }
 }

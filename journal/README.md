@@ -165,7 +165,9 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [publish-window](publish-window.md) | blocks that wait their turn, and making overload reach the caller |
 | [readers-take-turns](readers-take-turns.md) | keeping a thousand readers from starving their node |
 | [api-memory](api-memory.md) | bounding what all clients together can take |
-| [sidecar](sidecar.md) | judges that may be slow, an outside signer, and bans |
+| [sidecar](sidecar.md) † | judges that may be slow, an outside signer, and bans |
+| [slow-node](slow-node.md) | naming a slow judge or signer, when each block came, and bans on disk |
+| [rust-client](rust-client.md) | a client whose types make siblings, gaps and missed votes hard to ignore |
 | [cometbft](cometbft.md) † | CometBFT with no other network, and against its own layer at its best |
 | [cometbft-stamps](cometbft-stamps.md) | why the receiver decides which transaction is a repeat |
 | [cometbft-repeats](cometbft-repeats.md) † | which repeats of a transaction the connector stopped by rules at the sender |

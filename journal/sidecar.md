@@ -1,5 +1,7 @@
 # Judges that may be slow, and a node that calls its application
 
+Bans have since been [stored](slow-node.md#bans).
+
 ## The problem
 
 Only a Go program could judge or sign. Its vote judge got one call at a time inside the verification job, so at 1 ms a vote it could take 1,000 of

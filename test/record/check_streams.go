@@ -5,9 +5,34 @@ import (
 	"strings"
 )
 
+// arrivals checks that a block is said to have come after it was first sent, and before its event.
+func (v *verdict) arrivals(r *record) {
+	sent := map[block]moment{}
+	for _, j := range r.Jobs {
+		name := block{Key: j.Key, Hash: j.Hash}
+		for _, t := range j.Tries {
+			if first, known := sent[name]; !known || t.From < first {
+				sent[name] = t.From
+			}
+		}
+	}
+	for _, a := range r.Reads {
+		for _, e := range a.Events {
+			if e.Received == 0 {
+				continue
+			}
+			v.counts["arrival times"]++
+			if e.Received > e.At+clockSlack || e.Received < sent[block{Key: e.Key, Hash: e.Hash}]-clockSlack {
+				v.breach("false_arrival", "%s got %+v", a.Name, e)
+			}
+		}
+	}
+}
+
 // streams checks every event of every reader.
 func (v *verdict) streams(r *record) {
 	sizes, ids := r.sizes(), map[block]string{}
+	v.arrivals(r)
 	for _, a := range r.Reads {
 		v.order(r, a)
 		for _, e := range a.Events {

@@ -69,6 +69,8 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"wrong_bytes", func(r *record) { r.Reads[0].Events[1].Got = "other" }},
 		{"wrong_bytes", func(r *record) { r.Reads[1].Events[1].Size++ }},
 		{"wrong_bytes", func(r *record) { r.Reads[1].Events[1].Label = "" }},
+		{"false_arrival", func(r *record) { r.Reads[1].Events[1].Received = 3 * second }},
+		{"false_arrival", func(r *record) { r.Reads[1].Events[1].Received = 7 * second }},
 		{"conflict_id", func(r *record) { r.Reads[0].Events = []event{{Name: "conflict", ID: "a"}, {Name: "conflict", ID: "b"}} }},
 		{"false_gap", func(r *record) { r.Reads[0].Events[1] = event{Name: "gap", At: time.Minute} }},
 		{"read_refused", func(r *record) { r.Reads[0].Events[1] = event{Name: "refused", Got: "404 not_found"} }},

@@ -32,6 +32,7 @@ type message struct {
 	Data, Signed, Signature                   []byte
 	Possible, Ready, Late, Exact              bool
 	Time, To                                  time.Time
+	ReceivedAt                                time.Time `json:"received_at"`
 	Heads                                     []position
 	Notes                                     []struct{ Code string }
 	Drops, Events                             map[string]int

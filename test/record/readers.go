@@ -25,6 +25,9 @@ func (n *node) eventOf(name string, got answer) event {
 		Name: name, At: n.w.now(), Node: n.index, block: block{slices.Index(n.w.keys[:], got.Producer), max(got.Seq, got.First), got.Hash},
 		Size: got.Size, Label: got.Label, Possible: got.Possible, Hashes: got.Hashes, ID: got.ID, Last: got.Last,
 	}
+	if !got.ReceivedAt.IsZero() {
+		e.Received = got.ReceivedAt.Sub(n.w.began)
+	}
 	if name == "refused" {
 		e.Got = got.String()
 	}

@@ -138,6 +138,7 @@ type event struct {
 	Hashes   []string `json:",omitempty"` // of a conflict
 	ID       string   `json:",omitempty"` // of a conflict
 	Last     uint64   `json:",omitempty"` // of a gap, which begins at Seq
+	Received moment   `json:",omitempty"` // when the node says that the block came to it
 	Got      string   `json:",omitempty"` // the hash of the body that was read, or the refusal
 }
 

@@ -326,6 +326,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `even-relays` | `07bd9c9` | [trust](trust.md) |
 | `groups-take-every-stripe`, `groups-take-last-stripes` | `ebc5095` | [nat-relays](nat-relays.md) |
 | `deal-parity-evenly` | `acf66bb` has it applied already; `git apply -R` there takes it out | [relay-load](relay-load.md) |
+| `go-client-throughput` | `9046a730` | [rust-client](rust-client.md) |
 | `recovery-as-questions`, `confirm-as-question` | `53df8ca` | [ask](ask.md) |
 
 The folders are benchmarks that run on the present code, and each file's head gives its command.

@@ -34,7 +34,7 @@ Three runs of each, alternately. The order is Rust, then Go.
 | 1.5 MB, MB a second | 187, 208, 205; 195, 206, 197 | 1,146, 979, 924; 963, 918, 970 |
 | 32 MiB, MB a second | 302, 284, 310; 304, 265, 293 | 1,414, 1,191, 1,253; 1,885, 1,215, 1,908 |
 
-The node is the limit: under the Go client it used 5.4 to 6.2 s of CPU in each run, and the client 1.2 to 2.9. The exception is a replay of 32 MiB, where Rust's median is two thirds of Go's.
+The node is the limit: under the Go client it used 5.4 to 6.2 s of CPU in each run, and the client 1.3 to 2.9. The exception is a replay of 32 MiB, where Rust's median is two thirds of Go's.
 It spends 1.5 s in the kernel against 0.7, probably on the fresh pages of each body, which the application owns. A pool of buffers was not built: the replay is four times as fast as the node publishes.
 
 ## What went wrong
@@ -42,7 +42,7 @@ It spends 1.5 s in the kernel against 0.7, probably on the fresh pages of each b
 - The first `skip` took the gap as an argument, so an old one could move a position back. It also passed one producer at a time, and the node takes 2 s for each answer. The stream now keeps the gap, and passes the others that the node names.
 - `wait_ready` waited for a node that was down, so a wrong folder hung in silence. It now fails, and `wait_up` is the call that waits.
 - `groups` was sent as a repeated parameter, which the node refuses.
-- axum refuses requests of over 2 MB by default. 64 votes of 32 KiB are 2.8 MB.
+- The prototype kept axum's limit of 2 MB for a request. 64 votes of 32 KiB are 2.8 MB.
 - The prototype counted only a voter's first ballot in a round. With a key on two machines, validators then differ on which quorums exist. Each ballot now counts.
 
 ## Tests
@@ -52,7 +52,7 @@ Every wait is for an event, with 180 s to turn a hang into a failure. Votes and 
 
 Five faults were put into the crate, one at a time, and a test failed for each: no memory of votes' IDs, `possible` ignored, positions not advanced, axum's limit, and the other gaps ignored.
 
-SOAK
+All 16 tests passed 30 runs on two cores, which three runs shared with two busy loops. The random kills had seed 1 in six of those, and 24 other seeds. The slowest run took 56 s for the chain, and 43 s for the client.
 
 From empty caches on four cores, linting and building take 52 s, in the part of CI that runs beside the long sweeps. The tests take about 45 s, beside the other tests in real time.
 Rust 1.88 is what the dependencies and the syntax need. Only 1.95 was run.

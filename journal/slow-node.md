@@ -19,7 +19,7 @@ Services and a Go program's pool are not timed. A slow service delays only its c
 
 ## When a block came
 
-The first plan was to keep the figure that the histogram gets. But a worker syncs the block and wakes the readers, and the event loop hears of that afterwards. A waiting reader would mostly have found no figure.
+The first plan was to keep the figure that the histogram gets. But a worker syncs the block and wakes the readers, and the event loop hears of that afterwards. A waiting reader could have found no figure.
 
 | option | outcome |
 | --- | --- |
@@ -45,4 +45,4 @@ The file is read before the first packet. It is written before a ban takes effec
 The whole file is rewritten, with the code of the other small files. A log would be quicker with thousands of bans, and would lose only the damaged line. It was not built: bans are rare, and a lost one costs no data.
 For the same reason a damaged file does not stop the start.
 
-The node's own bans for forgeries are not stored. They end 2 s after the last forgery, which is less than a restart takes to matter, and a new handshake clears them anyway.
+The node's own bans for forgeries are not stored. They last about 2 s, and a new handshake clears them anyway.

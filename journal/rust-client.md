@@ -54,5 +54,5 @@ Five faults were put into the crate, one at a time, and a test failed for each: 
 
 All 16 tests passed 30 runs on two cores, which three runs shared with two busy loops. The random kills had seed 1 in six of those, and 24 other seeds. The slowest run took 56 s for the chain, and 43 s for the client.
 
-From empty caches on four cores, linting and building take 52 s, in the part of CI that runs beside the long sweeps. The tests take about 45 s, beside the other tests in real time.
+From empty caches on four cores, linting and building take 52 s, in the part of CI that runs beside the long sweeps. The tests take about a minute, beside the other tests in real time.
 Rust 1.88 is what the dependencies and the syntax need. Only 1.95 was run.

@@ -93,14 +93,14 @@ func (n *Node) Providers(ctx context.Context, service string) (keys []Key, err e
 	search, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(n.life, cancel)()
-	keys, err = n.findProviders(search, service)
+	keys, err = n.findProviders(search, service, func([]Key) {})
 	return keys, cmp.Or(n.interrupted(ctx), err)
 }
 
 // findProviders also works while the node closes, when its last posts may still need a subscriber.
-func (n *Node) findProviders(ctx context.Context, service string) (keys []Key, err error) {
+func (n *Node) findProviders(ctx context.Context, service string, early func([]Key)) (keys []Key, err error) {
 	found := make(chan []Key, 1)
-	if closed := n.driver.Do(func() { err = n.core.Providers.Find(service, func(keys []Key) { found <- keys }) }); closed != nil {
+	if closed := n.driver.Do(func() { err = n.core.Providers.FindEarly(service, early, func(keys []Key) { found <- keys }) }); closed != nil {
 		return nil, closed
 	} else if err != nil {
 		return nil, explained{err, ErrBusy}

@@ -148,8 +148,11 @@ func (s *MessageStream) Close() { s.reader.Close() }
 
 func (n *Node) newTopics() *topics.Host {
 	host := topics.New(topics.Config{
-		Self: n.key, Listen: n.streams.Listen, Providers: n.findProviders, Count: n.streams.Count, Accepted: n.poolMessage,
-		Parallel:       cmp.Or(n.config.Judges.Parallel, DefaultJudgeParallel),
+		Self: n.key, Listen: n.streams.Listen, Count: n.streams.Count, Accepted: n.poolMessage,
+		Parallel: cmp.Or(n.config.Judges.Parallel, DefaultJudgeParallel),
+		Providers: func(ctx context.Context, service string) ([]Key, error) {
+			return n.findProviders(ctx, service, func(keys []Key) { n.topics.Lead(service, keys) })
+		},
 		BehindSentries: len(n.config.Sentries) > 0,
 		BehindNAT: func() (is bool) {
 			_ = n.driver.Do(func() { is = n.core.Overlay.Status().Reach == overlay.ReachNAT }) // the post of a stopped node fails anyway

@@ -204,7 +204,7 @@ func TestNodesThatReadTheMostTopicsShareTheirConnections(t *testing.T) {
 		}
 		t.Log("all came after", time.Since(began))
 		for _, m := range all {
-			if s, _ := m.Status(); s.Peers.StreamConnections > 2*(len(all)-1) || s.Drops["provider_rate"] > 0 {
+			if s, _ := m.Status(); s.Peers.StreamConnections > 2*(len(all)-1) || s.Drops["provider_rate"]+s.Drops["overlay_rate"] > 0 {
 				t.Errorf("a node has %d connections, and the drops %v", s.Peers.StreamConnections, s.Drops)
 			}
 		}
@@ -231,11 +231,14 @@ func TestMessagesReachWhoeverSubscribesAmidRandomChanges(t *testing.T) {
 			m := all[p.node]
 			switch s, subscribed := open[p]; {
 			case rng.IntN(25) == 0:
-				_ = m.Close() // a post that only the node itself has read counts as unsent
+				nodetest.Must(t, m.Close())
 				maps.DeleteFunc(open, func(o place, _ subscription) bool { return o.node == p.node })
 				m.Start()
 			case rng.IntN(2) == 0:
 				data, readers := fmt.Sprint(p.topic, " ", step), 0
+				if subscribed && !slices.ContainsFunc(slices.Collect(maps.Keys(open)), func(o place) bool { return o.topic == p.topic && o != p }) {
+					continue // closing would report a post that only its own node has read
+				}
 				err := m.Post(t.Context(), p.topic, []byte(data))
 				for o, s := range open {
 					if o.topic == p.topic {
@@ -248,7 +251,7 @@ func TestMessagesReachWhoeverSubscribesAmidRandomChanges(t *testing.T) {
 					t.Fatalf("step %d: a post that nobody reads gave %v", step, err)
 				}
 			case subscribed:
-				_ = s.topic.Close() // likewise
+				nodetest.Must(t, s.topic.Close())
 				delete(open, p)
 				time.Sleep(time.Second) // for its neighbours to hear of it
 			default:

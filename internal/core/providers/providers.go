@@ -27,10 +27,10 @@ const (
 	holders = 8
 	// A provider tells them after firstPause, and then at doubling pauses of up to renewEvery, since a young node knows little.
 	firstPause, renewEvery = time.Second, 10 * time.Minute
-	// With over fewOffers services those pauses are longer in proportion, and only so many lookups run at once.
+	// With over fewOffers services those pauses are longer in proportion.
 	fewOffers = 16
 	// One peer is heard at peerRate messages a second, after peerBurst. All answers take answerShare of the uplink.
-	peerRate, peerBurst      = 20, 1024
+	peerRate, peerBurst      = 10, 128
 	answerShare, answerBurst = 0.02, 32 << 10
 )
 
@@ -52,8 +52,7 @@ type Directory struct {
 	offers   []*offer
 	records  records
 	searches int
-	lookups  int       // for announcements and withdrawals
-	waiting  []*notice // for one of those, each service once
+	lookups  lookups
 	requests peer.Slot[env.Bucket]
 	answers  env.Bucket
 }
@@ -64,12 +63,6 @@ type offer struct {
 	pause   time.Duration
 	timer   *env.Timer
 	watch   *watch
-}
-
-// notice is what a service's holders are to be told.
-type notice struct {
-	service uint64
-	tell    func(holders []*peer.Peer)
 }
 
 // New returns a directory that offers nothing.
@@ -146,30 +139,6 @@ func (d *Directory) withdraw(service uint64, from []*peer.Peer) {
 			d.Uplink.Send(p, wire.Control, &wire.Withdraw{Service: service})
 		}
 	}
-}
-
-// notify finds a service's holders in its turn. It replaces an earlier notice that still waits.
-func (d *Directory) notify(service uint64, tell func([]*peer.Peer)) {
-	if i := slices.IndexFunc(d.waiting, func(n *notice) bool { return n.service == service }); i >= 0 {
-		d.waiting[i].tell = tell
-		return
-	}
-	d.waiting = append(d.waiting, &notice{service, tell})
-	d.nextLookup()
-}
-
-func (d *Directory) nextLookup() {
-	if d.lookups == fewOffers || len(d.waiting) == 0 {
-		return
-	}
-	n := d.waiting[0]
-	d.waiting = slices.Delete(d.waiting, 0, 1)
-	d.lookups++
-	d.Overlay.Lookup(n.service, holders, func(found []*peer.Peer) {
-		d.lookups--
-		n.tell(found)
-		d.nextLookup()
-	})
 }
 
 // Handle takes one of the directory's messages, and passes over others.

@@ -2,6 +2,7 @@ package providers
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -183,4 +184,44 @@ func FuzzHandle(f *testing.F) {
 			t.Errorf("the search gave %v", found)
 		}
 	})
+}
+
+func TestAWithdrawnServiceIsNamedNoMore(t *testing.T) {
+	w := meshtest.New()
+	nodes := grow(w, 60)
+	nodes[0].offer("left", "kept")
+	w.Run(5 * time.Second)
+	nodes[0].offer("kept")
+	w.Run(time.Second)
+	kept := 0
+	for _, n := range nodes {
+		if kept += len(n.directory.Known("kept")); len(n.directory.Known("left")) > 0 {
+			t.Error("a holder still names it")
+		}
+	}
+	if kept < holders {
+		t.Errorf("%d holders name the other service", kept)
+	}
+}
+
+func TestHundredsOfServicesKeepWithinThePeersAllowances(t *testing.T) {
+	for _, size := range []int{4, 60} {
+		w := meshtest.New()
+		nodes := grow(w, size)
+		var services []string
+		for i := range 256 {
+			services = append(services, fmt.Sprint("s", i))
+		}
+		w.Run(5 * time.Second)
+		nodes[0].offer(services...)
+		w.Run(time.Minute)
+		nodes[size-1].wantFound(t, w, "s200", nodes[0].Key)
+		for _, n := range nodes {
+			for name, count := range n.Env.Counts() {
+				if name == "drop_overlay_rate" || name == "drop_provider_rate" {
+					t.Errorf("one of %d nodes counts %d of %s", size, count, name)
+				}
+			}
+		}
+	}
 }

@@ -32,25 +32,31 @@ type search struct {
 	open              int         // questions, and the lookup
 	confirmed, denied []ident.Key // by their own word
 	named             []ident.Key
-	done              func([]ident.Key)
+	early, done       func([]ident.Key)
 }
 
 // Find calls done once, later, unless it returns an error. Providers that said so themselves come first, and each part is in random order.
 func (d *Directory) Find(service string, done func([]ident.Key)) error {
+	return d.FindEarly(service, func([]ident.Key) {}, done)
+}
+
+// FindEarly is Find for a caller that cannot wait for the silent. It also gives early what each answer names, as it comes.
+func (d *Directory) FindEarly(service string, early, done func([]ident.Key)) error {
 	if d.searches == maxSearches {
 		return ErrBusy
 	}
 	d.searches++
-	s := &search{Directory: d, service: hash(service), open: 1, done: done}
+	s := &search{Directory: d, service: hash(service), open: 1, early: early, done: done}
 	s.named = d.records.of(s.service, d.Env.Now())
 	contacts := slices.DeleteFunc(slices.Clone(d.Overlay.Within(ident.Subtree{})), func(p *peer.Peer) bool { return !s.mayAsk(p) })
 	s.ask(d.Overlay.Private())
 	s.ask(sample(d.Env, contacts, askedContacts))
 	s.near = len(s.asked)
-	d.Overlay.Lookup(s.service, holders, func(found []*peer.Peer) {
+	d.lookups.searches = append(d.lookups.searches, errand{s.service, func(found []*peer.Peer) {
 		s.ask(found)
 		s.end()
-	})
+	}})
+	d.lookUp()
 	return nil
 }
 
@@ -68,11 +74,13 @@ func (s *search) ask(peers []*peer.Peer) {
 		s.inquire(p, s.service, func(m *wire.Providers) {
 			if m.Self {
 				s.confirmed = append(s.confirmed, p.Key)
+				s.early([]ident.Key{p.Key})
 			} else {
 				s.denied = append(s.denied, p.Key)
 			}
 			if !s.Overlay.BehindSentries() { // which could dial none of them
 				s.named = append(s.named, m.Keys...)
+				s.early(m.Keys)
 			}
 			s.end()
 		}, s.end)

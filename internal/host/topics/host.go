@@ -32,8 +32,8 @@ const (
 	// MaxTopics is how many topics a node subscribes to at once. It posts on as many others.
 	MaxTopics = streams.MaxApart
 	maxName   = 48
-	// maxSearches leaves most of a node's searches to its application.
-	maxSearches = 12
+	// maxSearches of each kind leave half of a node's searches to its application.
+	maxSearches = 8
 	// ServicePrefix and a topic's name make the service that its subscribers offer.
 	ServicePrefix = "larkcast.topic."
 )
@@ -93,7 +93,8 @@ type Host struct {
 	peers      peers
 	life       context.Context // of tend
 	end        context.CancelFunc
-	searching  chan struct{} // holds a token for each search
+	// These hold a token for each search: in hurrying, those for which a post waits.
+	searching, hurrying chan struct{}
 
 	mu     sync.Mutex // taken before a topic's
 	topics map[string]*Topic
@@ -107,7 +108,8 @@ func New(c Config) *Host {
 	life, end := context.WithCancel(context.Background())
 	return &Host{
 		life: life, end: end, config: c, topics: map[string]*Topic{}, live: map[*Topic]bool{},
-		peers: peers{all: map[ident.Key]*peer{}}, searching: make(chan struct{}, maxSearches),
+		peers:     peers{all: map[ident.Key]*peer{}, leads: map[string][]ident.Key{}},
+		searching: make(chan struct{}, maxSearches), hurrying: make(chan struct{}, maxSearches),
 	}
 }
 

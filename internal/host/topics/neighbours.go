@@ -32,12 +32,11 @@ const (
 
 // neighbours is a topic's links.
 type neighbours struct {
-	links      []*link // oldest first
-	bits       uint64  // that they have
-	serial     uint64  // of the newest link there has been
-	lost       chan struct{}
-	shunned    map[ident.Key]time.Time // when dialed peers fell mute. The rate of dials bounds it.
-	nextFollow time.Time               // see followLists
+	links   []*link // oldest first
+	bits    uint64  // that they have
+	serial  uint64  // of the newest link there has been
+	lost    chan struct{}
+	shunned map[ident.Key]time.Time // when dialed peers fell mute. The rate of dials bounds it.
 }
 
 // sound counts the dialed links that are not mute.
@@ -154,13 +153,20 @@ func (t *Topic) lacking() int {
 	return wantDialed - t.neighbours.sound()
 }
 
-// stretch is that of the topic's share, unless a post waits for a subscriber.
-func (t *Topic) stretch(pause time.Duration) time.Duration {
+// hurried reports whether a post waits for a subscriber.
+func (t *Topic) hurried() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.neighbours.hasSubscriber() && (len(t.posts.unsent) > 0 || time.Since(t.posts.waited) < lonelyPause) {
+	return !t.neighbours.hasSubscriber() && (len(t.posts.unsent) > 0 || time.Since(t.posts.waited) < lonelyPause)
+}
+
+// stretch is that of the topic's share, unless it is hurried.
+func (t *Topic) stretch(pause time.Duration) time.Duration {
+	if t.hurried() {
 		return pause
 	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	return t.share.stretch(pause)
 }
 
@@ -183,16 +189,25 @@ func (t *Topic) dial(ctx context.Context, peer ident.Key, scout bool) bool {
 	return err == nil
 }
 
-// find searches for a topic's subscribers, in its turn. A search that fails is made again, like one that finds nobody.
-func (h *Host) find(ctx context.Context, name string) []ident.Key {
-	select {
-	case h.searching <- struct{}{}:
-	case <-ctx.Done():
-		return nil
+// find searches for subscribers in the topic's turn, which comes sooner once a post waits.
+// A search that fails is made again, like one that finds nobody.
+func (t *Topic) find() []ident.Key {
+	for {
+		places := t.host.searching
+		if t.hurried() {
+			places = t.host.hurrying
+		}
+		select {
+		case places <- struct{}{}:
+			defer func() { <-places }()
+			defer t.host.peers.gather(ServicePrefix + t.name)()
+			keys, _ := t.Providers(t.life, ServicePrefix+t.name)
+			return keys
+		case <-t.neighbours.lost:
+		case <-t.life.Done():
+			return nil
+		}
 	}
-	defer func() { <-h.searching }()
-	keys, _ := h.config.Providers(ctx, ServicePrefix+name)
-	return keys
 }
 
 // keepLinked dials subscribers for as long as the topic lasts.
@@ -243,7 +258,7 @@ func (t *Topic) awaitLoss(limit time.Duration) int {
 // search finds subscribers and dials some. Links that end or fall mute at once are replaced from the rest,
 // since a message is not offered for long. It returns when it last dialed.
 func (t *Topic) search(afford func(dials int) bool) (dialed time.Time) {
-	keys := t.host.peers.prefer(t.mark, t.host.find(t.life, t.name))
+	keys := t.host.peers.prefer(t.mark, t.find())
 	for count, more := max(1, t.lacking()), true; more; {
 		keys = t.dialSome(keys, count)
 		dialed = time.Now()

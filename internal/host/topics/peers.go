@@ -18,8 +18,8 @@ const (
 	favouredPeers, leastDialed = (fullTopics + 4) * wantDialed, wantDialed / 2
 	// A dialed peer is favoured for so many rotations. Others then get its links, so the halves of a healed partition join.
 	leastFavour, mostFavour = 2, 10
-	// followEvery is the pause after a topic has dialed peers on their word.
-	followEvery = time.Second
+	// listWithin is how long a newly dialed peer's list is waited for.
+	listWithin = time.Second
 )
 
 // mark names a topic in a list. One that is mistaken for another costs a dial.
@@ -50,6 +50,7 @@ type peers struct {
 	all     map[ident.Key]*peer
 	own     []mark
 	edition uint64
+	leads   map[string][]ident.Key // by the services that are being searched for
 }
 
 // change runs f on a peer, which is kept for as long as it is in use.
@@ -97,7 +98,7 @@ func (ps *peers) crowded(now time.Time) bool {
 // awaited counts the newly dialed peers whose lists may yet spare a dial. The caller holds mu.
 func (ps *peers) awaited(now time.Time) (count int) {
 	for _, p := range ps.all {
-		if p.reads == nil && now.Sub(p.chosen) < followEvery {
+		if p.reads == nil && now.Sub(p.chosen) < listWithin {
 			count++
 		}
 	}
@@ -155,11 +156,6 @@ func (ps *peers) hear(key ident.Key, reads []mark) {
 	ps.change(key, func(p *peer) { p.reads = reads })
 }
 
-// doubt strikes a topic from a peer's list.
-func (ps *peers) doubt(key ident.Key, topic mark) {
-	ps.change(key, func(p *peer) { p.reads = slices.DeleteFunc(p.reads, func(m mark) bool { return m == topic }) })
-}
-
 // publish sets this node's list, and has one link with each peer write it.
 func (ps *peers) publish(own []mark) {
 	ps.mu.Lock()
@@ -183,26 +179,4 @@ func (ps *peers) appendList(b []byte, to ident.Key) []byte {
 		}
 	})
 	return b
-}
-
-// followLists dials peers on their word while a topic has under leastDialed links. The rest come from searches,
-// so that peers which claim every topic cannot take all places.
-func (t *Topic) followLists(now time.Time) {
-	n := &t.neighbours
-	short := leastDialed - n.sound()
-	if short <= 0 || now.Before(n.nextFollow) {
-		return
-	}
-	keys := slices.DeleteFunc(slices.Concat(t.host.peers.reading(t.mark)), func(key ident.Key) bool {
-		_, shunned := n.shunned[key]
-		return shunned || !n.worthDialing(key)
-	})
-	for _, key := range keys[:min(short, len(keys))] {
-		n.nextFollow = now.Add(followEvery)
-		t.running.Go(func() {
-			if !t.dial(t.life, key, false) {
-				t.host.peers.doubt(key, t.mark)
-			}
-		})
-	}
 }

@@ -58,6 +58,7 @@ type Topic struct {
 	share      share
 	neighbours neighbours
 	scouting   scouting
+	following  following
 	nextWrite  time.Time
 	pulls      pulls
 	judging    judging
@@ -81,6 +82,7 @@ func startTopic(h *Host, name string) *Topic {
 	t := &Topic{
 		Config: &h.config, host: h, name: name, mark: markOf(name), began: time.Now(), share: share{topics: len(h.live)},
 		neighbours: neighbours{lost: make(chan struct{}, 1), shunned: map[ident.Key]time.Time{}},
+		following:  following{tried: map[ident.Key]time.Time{}},
 		pulls:      pulls{open: map[tag]*pull{}},
 		store:      store{held: map[tag]*entry{}, seen: map[tag]bool{}},
 		feed:       feed{readers: map[*Reader]struct{}{}},
@@ -89,7 +91,7 @@ func startTopic(h *Host, name string) *Topic {
 	t.life, t.end = context.WithCancel(context.Background())
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.followLists(t.began)
+	t.followLeads(t.began)
 	t.running.Go(t.keepLinked)
 	return t
 }
@@ -115,7 +117,7 @@ func (t *Topic) tick(s share) bool {
 	t.rejudge(now)
 	t.chaseReports()
 	t.scout(now)
-	t.followLists(now)
+	t.followLeads(now)
 	return t.busy()
 }
 

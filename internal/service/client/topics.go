@@ -5,12 +5,16 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
 
-func topicPath(topic string) string { return "/v1/topics/" + url.PathEscape(topic) }
+func topicPath(topic string) string { return "/v1/topics/" + escape(topic) }
+
+// escape also keeps a name such as ".." from being taken for a step in the path.
+func escape(topic string) string { return strings.ReplaceAll(url.PathEscape(topic), ".", "%2E") }
 
 // Subscribe has the node read a topic, after its restarts too.
 func (c *Client) Subscribe(ctx context.Context, topic string) error {
@@ -30,7 +34,7 @@ func (c *Client) Post(ctx context.Context, topic string, messages ...[]byte) err
 // Messages passes on a topic's messages, and the counts of missed ones, until a function fails or ctx ends.
 // It gives [ErrEnded] if the node stops or leaves the topic.
 func (c *Client) Messages(ctx context.Context, topic string, each func(larkcast.Message) error, missed func(count uint64) error) error {
-	answer, err := c.open(ctx, http.MethodGet, "/v1/events/topics/"+url.PathEscape(topic), nil) //nolint:bodyclose // drain does
+	answer, err := c.open(ctx, http.MethodGet, "/v1/events/topics/"+escape(topic), nil) //nolint:bodyclose // drain does
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,70 @@
+package providers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+// A peer drops questions beyond its allowance, and a lookup then misses it. So lookups take turns.
+const (
+	// One contact is asked at about lookupRate a second, after lookupBurst. A lookup asks about lookupAsks of them.
+	lookupRate, lookupBurst, lookupAsks = 4, 32, 12
+	// maxLookups at once bound the sessions that they open.
+	maxLookups = 32
+)
+
+// errand is a lookup of a service's holders that waits for its turn.
+type errand struct {
+	service uint64
+	found   func(holders []*peer.Peer)
+}
+
+type lookups struct {
+	// Searches and notices go in turn, so that neither starves the other. A service has one notice at most.
+	searches, notices []errand
+	searched          bool // last
+	open              int
+	budget            env.Bucket
+	resting           bool
+}
+
+// notify finds the holders that are to be told of a service. It replaces an earlier notice that still waits.
+func (d *Directory) notify(service uint64, tell func([]*peer.Peer)) {
+	l := &d.lookups
+	if i := slices.IndexFunc(l.notices, func(e errand) bool { return e.service == service }); i >= 0 {
+		l.notices[i].found = tell
+		return
+	}
+	l.notices = append(l.notices, errand{service, tell})
+	d.lookUp()
+}
+
+// lookUp begins the lookups whose turn has come.
+func (d *Directory) lookUp() {
+	for l := &d.lookups; len(l.searches)+len(l.notices) > 0 && l.open < maxLookups && !l.resting; {
+		cost := lookupAsks / float64(max(lookupAsks, len(d.Overlay.Within(ident.Subtree{}))))
+		if l.resting = !l.budget.Take(d.Env.Now(), cost, lookupRate, lookupBurst); l.resting {
+			d.Env.After(time.Duration(cost*float64(time.Second/lookupRate)), func() {
+				l.resting = false
+				d.lookUp()
+			})
+			return
+		}
+		line := &l.notices
+		if l.searched = len(l.notices) == 0 || len(l.searches) > 0 && !l.searched; l.searched {
+			line = &l.searches
+		}
+		e := (*line)[0]
+		*line = slices.Delete(*line, 0, 1)
+		l.open++
+		d.Overlay.Lookup(e.service, holders, func(found []*peer.Peer) {
+			l.open--
+			e.found(found)
+			d.lookUp()
+		})
+	}
+}

@@ -34,9 +34,10 @@ func (n *node) roam(ctx context.Context, rng *rand.Rand) {
 		go func() {
 			defer end()
 			for name, got := range n.stream(open, http.MethodGet, "/v1/events/topics/"+s.Topic, nil) {
-				if name == "open" {
+				switch name {
+				case "open":
 					n.w.edit(func(*record) { s.From = n.w.now() })
-				} else if name == "message" {
+				case "message":
 					m := n.messageOf(s.Topic, got.message)
 					n.w.edit(func(*record) { s.Messages = append(s.Messages, m) })
 				}

@@ -6,13 +6,12 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
-	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 // A peer drops questions beyond its allowance, and a lookup then misses it. So lookups take turns.
 const (
-	// One contact is asked at about lookupRate a second, after lookupBurst. A lookup asks about lookupAsks of them.
-	lookupRate, lookupBurst, lookupAsks = 4, 32, 12
+	// In a small network each lookup asks every contact. In a large one it dials about ten nodes, of the 50 a second that a node may.
+	lookupRate, lookupBurst = 4, 64
 	// maxLookups at once bound the sessions that they open.
 	maxLookups = 32
 )
@@ -46,9 +45,8 @@ func (d *Directory) notify(service uint64, tell func([]*peer.Peer)) {
 // lookUp begins the lookups whose turn has come.
 func (d *Directory) lookUp() {
 	for l := &d.lookups; len(l.searches)+len(l.notices) > 0 && l.open < maxLookups && !l.resting; {
-		cost := lookupAsks / float64(max(lookupAsks, len(d.Overlay.Within(ident.Subtree{}))))
-		if l.resting = !l.budget.Take(d.Env.Now(), cost, lookupRate, lookupBurst); l.resting {
-			d.Env.After(time.Duration(cost*float64(time.Second/lookupRate)), func() {
+		if l.resting = !l.budget.Take(d.Env.Now(), 1, lookupRate, lookupBurst); l.resting {
+			d.Env.After(time.Second/lookupRate, func() {
 				l.resting = false
 				d.lookUp()
 			})

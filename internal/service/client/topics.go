@@ -34,7 +34,7 @@ func (c *Client) Post(ctx context.Context, topic string, messages ...[]byte) err
 // Messages passes on a topic's messages, and the counts of missed ones, until a function fails or ctx ends.
 // It gives [ErrEnded] if the node stops or leaves the topic.
 func (c *Client) Messages(ctx context.Context, topic string, each func(larkcast.Message) error, missed func(count uint64) error) error {
-	answer, err := c.open(ctx, http.MethodGet, "/v1/events/topics/"+escape(topic), nil) //nolint:bodyclose // drain does
+	answer, err := c.open(ctx, http.MethodGet, "/v1/events/topics/"+escape(topic), nil)
 	if err != nil {
 		return err
 	}

@@ -105,12 +105,13 @@ func (s *Set) save(name string, in bool) error {
 		delete(next, name)
 	}
 	err := durable.Change(s.path, []byte(strings.Join(append(slices.Sorted(maps.Keys(next)), ""), "\n")))
-	if errors.Is(err, durable.ErrUnknown) {
+	switch {
+	case errors.Is(err, durable.ErrUnknown):
 		s.doubted = true
 		return fmt.Errorf("%w: %w", larkcast.ErrUnknownOutcome, err)
-	} else if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
 		return fmt.Errorf("%w: %w", larkcast.ErrDiskFull, err)
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	s.saved, s.doubted = next, false

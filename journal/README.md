@@ -172,6 +172,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [cometbft-stamps](cometbft-stamps.md) | why the receiver decides which transaction is a repeat |
 | [cometbft-repeats](cometbft-repeats.md) † | which repeats of a transaction the connector stopped by rules at the sender |
 | [cometbft-transactions](cometbft-transactions.md) | why a topic is no mempool, and what CometBFT's own reactor costs |
+| [many-topics](many-topics.md) | 256 topics on shared connections, subscriptions that change, and posts with nowhere to go |
 | [topics](topics.md) | offering and pulling messages, sends against time, ranks for loud posters, receipts, and neighbours that withhold |
 | [streams](streams.md) | QUIC inside the sessions, rates that the receiver grants, and finding providers |
 | [retention-setting](retention-setting.md) | why retention is in the network file, and its limits |

@@ -1,0 +1,67 @@
+# Many topics, and subscriptions that change
+
+Written and measured by a model.
+
+## The problem
+
+Topics were fixed at the start, ended at 16, and took a QUIC connection each. A chain with subnets needs about 200, and changes them every few minutes.
+A model that built a chain on the HTTP API also found that a post got 202 and vanished when the validator's sentries lacked the topic.
+
+The aim: 128 topics among 200 real nodes that read eight each, and 99.9% of the messages within 2 s, also amid changes and kills.
+
+The limit: a hop is an offer, an answer and a body, which is 120 ms at 80 ms round trips. A topic has about 12 readers with eight links each, so two hops reach all, in 240 ms.
+A first message on a new topic needs a handshake, a stream, and then a hop: about 300 ms if the node knows whom to dial.
+
+## One connection for a peer
+
+| option | verdict |
+| --- | --- |
+| A multiplexer of our own on one stream | One lost packet, or one body of 128 KiB, would hold up every topic. Not built. |
+| More connections of 16 streams each | 16 connections to a peer at 256 topics. Not built. |
+| 576 streams on every connection | An ordinary service counts on QUIC's limit of 16 to make its callers wait. Not built. |
+| **A connection with 576 streams, which is known by its QUIC version** | quic-go fixes the limit before TLS shows the protocol, and the version is in plain in the first packet. Chosen. |
+
+Sharing alone saves little at eight topics: a node's 66 links go to about 55 peers. The first run even had **147 to 164 connections**, since each move of a scout left one idle for 30 s.
+Keeping only four idle made that 78 to 84, and CPU stayed at about 4% of a core. The gain is at many topics. Two real nodes with 256 each have at most two connections with each other.
+
+So a node also keeps to the peers that it has. Peers list their topics, and beyond 80 peers a topic prefers those. Among 250 peers in virtual time that all read everything,
+the first rule still led to 211 peers: at the start every topic was short of links, and no list had come yet. Waiting for the lists of 16 peers at a time made it 136.
+A peer is favoured only for some minutes, or two halves of a healed partition would never meet.
+
+## Finding subscribers
+
+I first raised the allowance for questions about providers to 1,024, and let 256 announcements and searches go as fast as they could. Every message came, and the tests passed.
+But six real nodes, three of them of `977975b4`, each dropped 1,400 to 3,000 of the overlay's questions, and the old ones 2,100 about providers too. A lookup that is dropped misses the true holders.
+
+| change, each on top of the last | effect |
+| --- | --- |
+| Lookups take turns, and a topic dials what a search's first answers name | No such drops. Four nodes with 256 topics, in virtual time, had all first messages after 1.0 s in place of 7.4 s. The two were not measured apart. |
+| The rate is 4 a second, and does not grow with the contacts | XTABLE |
+
+A node that leaves a topic withdraws its record. Otherwise a node that swaps a topic every 20 s would leave 75 false records for its 8 true ones. That is arithmetic, and was not measured by itself.
+
+## 200 real nodes
+
+RESULTS
+
+## A post with nowhere to go
+
+| option | verdict |
+| --- | --- |
+| A sentry posts for its validator | It would pass on what no judge of its own has seen, under its own key, and be banned for it. The validator still could not read. Not built. |
+| A sentry splices the validator's link to a subscriber | Reading and receipts would work. But the validator could not replace a far end that withholds, so a post could still vanish, and strangers would reach its parser. Not built. |
+| Answer only once a subscriber has given its receipt | Every post would take 1.5 round trips and up to 250 ms more. Not built. |
+| **Wait for a link with a subscriber, and else refuse** | Chosen, with a note for posts that are refused or given up. |
+
+A subscriber that others can dial counts as such a link itself, so a network of one node still reads its own posts. A receipt still does not say that its sender lives to pass the post on.
+
+## Restarts
+
+A sidecar's application may not notice that its node has restarted, and its other `PUT`s last. So these do too. A subscription in Go is not saved, since it would come back without its judge.
+
+## Not done
+
+- A peer that falsely declines every offer still hides a post. The poster could try further peers until one asks for the body. That would pass the known issue's test, but a liar need only ask and drop it. Not built.
+- A peer of `977975b4` still takes a connection for each topic, and keeps the records of topics that were left.
+- A node with 256 new topics needs about two minutes to announce them all and search for each. Meanwhile it has the links that its peers' lists give it.
+- Each pair of nodes can have two connections, one in each direction.

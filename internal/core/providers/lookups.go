@@ -6,12 +6,13 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
-// A peer drops questions beyond its allowance, and a lookup then misses it. So lookups take turns.
+// A lookup misses a peer that drops its question, or that the node may not dial. So lookups take turns, and go one by one when dials are short.
 const (
-	// In a small network each lookup asks every contact. In a large one it dials about ten nodes, of the 50 a second that a node may.
-	lookupRate, lookupBurst = 4, 64
+	// One contact is asked at about lookupRate a second, after lookupBurst. A lookup asks about lookupAsks of them.
+	lookupRate, lookupBurst, lookupAsks = 4, 64, 12
 	// maxLookups at once bound the sessions that they open.
 	maxLookups = 32
 )
@@ -45,7 +46,8 @@ func (d *Directory) notify(service uint64, tell func([]*peer.Peer)) {
 // lookUp begins the lookups whose turn has come.
 func (d *Directory) lookUp() {
 	for l := &d.lookups; len(l.searches)+len(l.notices) > 0 && l.open < maxLookups && !l.resting; {
-		if l.resting = !l.budget.Take(d.Env.Now(), 1, lookupRate, lookupBurst); l.resting {
+		cost := lookupAsks / float64(max(lookupAsks, len(d.Overlay.Within(ident.Subtree{}))))
+		if l.resting = l.open > 0 && !d.Overlay.DialsToSpare() || !l.budget.Take(d.Env.Now(), cost, lookupRate, lookupBurst); l.resting {
 			d.Env.After(time.Second/lookupRate, func() {
 				l.resting = false
 				d.lookUp()

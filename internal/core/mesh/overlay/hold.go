@@ -41,3 +41,9 @@ func (o *Overlay) Hold(p *peer.Peer, d time.Duration) {
 	c := contactOf(p)
 	c.held = max(c.held, o.env.Now()+d)
 }
+
+// DialsToSpare reports whether over half of the allowance of dials is left. Lookups that can wait leave the rest to the overlay.
+func (o *Overlay) DialsToSpare() bool {
+	trial := o.transport.dials
+	return trial.Take(o.env.Now(), dialBurst/2, dialsPerSecond, dialBurst)
+}

@@ -87,6 +87,19 @@ func (c *Chain) Status() Status {
 	return s
 }
 
+// Arrears returns how many blocks the node lacks, if most peers have long held some of them and it could save them. Else it is 0.
+func (c *Chain) Arrears() (blocks uint64) {
+	lags := func(found catchup.Lag) bool { return !found.Greedy }
+	if c.catchup.Tracker.Why() == CannotSave || !slices.ContainsFunc(c.catchup.Pursuer.CurrentLags(), lags) {
+		return 0
+	}
+	for _, l := range c.heads.Claimed() {
+		lacked, _ := c.backlog(l)
+		blocks += lacked
+	}
+	return blocks
+}
+
 // Heads returns the heads in order of producer.
 func (c *Chain) Heads() (all []Head) {
 	keys := slices.Clone(c.node.Network.Producers[:min(len(c.node.Network.Producers), maxSilent+1)])

@@ -226,8 +226,8 @@ func peerNotes(s *overlay.Status, name string) (notes []Note) {
 		"of each other. Forward the UDP port without source NAT, or add a bootstrap node that is not behind the proxy.")
 	note(s.Unreached.IsValid(), "advertise_unreachable", "Other nodes cannot call this one at %v. Check that the port is "+
 		"forwarded and that the firewall lets UDP through.", s.Unreached)
-	note(s.Transport == wire.TCP && !s.Forced, "no_udp", "UDP gets no answer, so the node works over TCP. It relays nothing, and blocks take "+
-		"a little longer. It goes back by itself once the firewall lets UDP through.")
+	note(s.Transport == wire.TCP && !s.Forced, "no_udp", "UDP is blocked, or too slow for the blocks, so the node works over TCP. It relays nothing, and blocks take "+
+		"a little longer. It goes back by itself once UDP works.")
 	note(s.Reach == overlay.ReachNAT && s.Transport != wire.TCP, "nat", "The node is behind NAT or a firewall. It works, and has punched a hole to %d "+
 		"neighbours. To relay more, forward its UDP port.", s.Punched)
 	return notes

@@ -9,6 +9,7 @@
 package bandwidth
 
 import (
+	"math"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
@@ -119,6 +120,22 @@ func (e *Estimator) Start(table peer.Table, sender uplink.Sender, busy func() bo
 		d.pause, d.followUps = firstPause, followUps
 		d.timer = e.env.After(e.spread(firstPause), func() { e.onTimer(d) })
 	}
+}
+
+// Forget takes the rates back to the configured ones, or at least the first guesses. It is for a node that has moved to TCP, which what
+// was found of UDP may not hold for. Nothing is measured there.
+func (e *Estimator) Forget() {
+	forget := func(d *direction, guess float64) {
+		if d.limit < math.Inf(1) {
+			d.estimate = newEstimate(d.limit, guess)
+		} else {
+			d.estimate = newEstimate(0, max(guess, d.rate))
+		}
+		d.gauge, d.pause, d.followUps = gauge{}, firstPause, followUps
+	}
+	forget(&e.up, initialUp)
+	forget(&e.down, initialDown)
+	e.Tell()
 }
 
 // Rates implements uplink.Estimator.

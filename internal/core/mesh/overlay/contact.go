@@ -66,7 +66,7 @@ type contact struct {
 	held           env.Time // until when a service needs it
 	used           env.Time // when it last carried more than pings
 	sent           env.Time // when a datagram last left for it
-	redialAt       env.Time // see redialSuspects
+	redialAt       env.Time // see redial
 	requests       env.Bucket
 }
 

@@ -53,6 +53,9 @@ func (o *Overlay) chooseCarriers(addr netip.AddrPort, silent time.Duration) sess
 	if o.transport.allowed != wire.Auto {
 		return session.Carriers{UDP: o.transport.allowed != wire.TCP, TCP: o.transport.allowed == wire.TCP}
 	}
+	if o.starvation.prefer {
+		return preferredCarriers(silent)
+	}
 	f, c := &o.fallback, o.roster.byAddr[addr]
 	atOnce := f.byTCP > f.byUDP || o.env.Now()-aloneGrace >= f.aloneSince || c != nil && c.TCP
 	needed := f.byTCP > 0 || f.aloneSince != env.Never || o.dialer.isBootstrap(addr) || o.isTrustedAt(addr)
@@ -85,26 +88,31 @@ func (o *Overlay) reviseTransport() {
 	if f.aloneSince = min(f.aloneSince, now); !o.dialer.deserted() {
 		f.aloneSince = env.Never
 	}
+	o.revisePreference()
+	suspect := func(c *contact) bool { return c.Suspect() }
 	switch {
 	case f.byTCP > 0:
-		o.redialSuspects(redials)
+		o.redial(redials, o.transport.sessions.Dial, suspect)
 		o.tryUDP()
 	case f.aloneSince != env.Never:
-		o.redialSuspects(hopefulRedials)
+		o.redial(hopefulRedials, o.transport.sessions.Dial, suspect)
 	default:
 		f.udpFailed, f.pause = false, 0
 	}
-	if f.byTCP+f.byUDP > 0 { // an outage says nothing of either
-		o.reach.setOnTCP(f.udpFailed && f.byTCP > f.byUDP)
+	onTCP := f.udpFailed && f.byTCP > f.byUDP || o.starvation.prefer && f.byTCP > 0
+	if f.byTCP+f.byUDP > 0 && onTCP != o.reach.onTCP { // an outage says nothing of either
+		if o.reach.setOnTCP(onTCP); onTCP {
+			o.onLeftUDP()
+		}
 	}
 }
 
-// redialSuspects calls some contacts that UDP may no longer reach. Their sessions go on by whichever carrier answers.
-func (o *Overlay) redialSuspects(most int) {
+// redial calls some contacts again. Their sessions go on by whichever carrier answers.
+func (o *Overlay) redial(most int, dial func(netip.AddrPort, int, func(*session.Session, error)) bool, due func(*contact) bool) {
 	now := o.env.Now()
 	for range most {
 		c := o.roster.randomContact(func(c *contact) bool {
-			return c.Suspect() && now >= c.redialAt && (c.dialable() || o.dialer.isBootstrap(c.Addr))
+			return due(c) && now >= c.redialAt && (c.dialable() || o.dialer.isBootstrap(c.Addr))
 		})
 		if c == nil {
 			return
@@ -114,14 +122,14 @@ func (o *Overlay) redialSuspects(most int) {
 		if o.transport.behindSentries {
 			addr = c.Addr
 		}
-		o.transport.sessions.Dial(addr, session.Attempts, func(*session.Session, error) {})
+		dial(addr, session.Attempts, func(*session.Session, error) {})
 	}
 }
 
 // tryUDP shakes hands over UDP with one peer that is on TCP, if that is due. If it answers, all others are tried.
 func (o *Overlay) tryUDP() {
 	f := &o.fallback
-	if f.trying > 0 || o.env.Now() < f.tryAt {
+	if f.trying > 0 || o.starvation.prefer || o.env.Now() < f.tryAt {
 		return
 	}
 	c := o.roster.randomContact(func(c *contact) bool { return c.calledByTCP() && !c.Suspect() })
@@ -152,14 +160,11 @@ func (o *Overlay) moveToUDP(c *contact, done func(moved bool)) {
 
 // setOnTCP says whether the node depends on TCP. It is then not reachable, whatever it has been told or has found.
 func (r *reachability) setOnTCP(on bool) {
-	if on == r.onTCP {
-		return
-	}
 	r.onTCP, r.check, r.failures, r.wait = on, check{}, 0, 0
 	r.headStart.end()
 	if on {
 		r.env.Count("moves_to_tcp")
-		r.env.Log.Warn("UDP gets no answer, so the node goes on over TCP, and relays nothing")
+		r.env.Log.Warn("UDP is blocked or too slow, so the node goes on over TCP, and relays nothing")
 		r.timer.Stop()
 		r.setReach(ReachNAT)
 	} else {

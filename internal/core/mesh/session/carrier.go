@@ -24,6 +24,11 @@ func (l *Layer) DialUDP(addr netip.AddrPort, attempts int, done func(*Session, e
 	return l.dials[addr] == nil && l.dial(addr, attempts, callUDP, done)
 }
 
+// DialTCP is the same with no UDP.
+func (l *Layer) DialTCP(addr netip.AddrPort, attempts int, done func(*Session, error)) bool {
+	return l.dials[addr] == nil && l.dial(addr, attempts, callTCP, done)
+}
+
 // carriersOf returns how a dial's next Hello leaves.
 func (l *Layer) carriersOf(d *dial) Carriers {
 	switch {
@@ -31,12 +36,12 @@ func (l *Layer) carriersOf(d *dial) Carriers {
 		return Carriers{TCP: true}
 	case d.cookies > 0: // which holds for one source alone
 		return Carriers{UDP: !d.cookieByTCP, TCP: d.cookieByTCP}
-	case l.chooseCarriers == nil:
+	case d.how == callTCP:
+		return Carriers{TCP: true}
+	case d.how == callUDP || d.how == callPunch || l.chooseCarriers == nil:
 		return Carriers{UDP: true}
 	}
-	by := l.chooseCarriers(d.addr, l.env.Now()-d.began)
-	by.TCP = by.TCP && d.how != callUDP && d.how != callPunch
-	return by
+	return l.chooseCarriers(d.addr, l.env.Now()-d.began)
 }
 
 // onHangup takes the end of a connection. The end that made it calls again at once, or it would miss all that is pushed

@@ -45,6 +45,7 @@ type call uint8
 const (
 	callPublic call = iota // open to anybody
 	callUDP                // the same, and to be tried over UDP alone
+	callTCP                // or over TCP alone
 	callKnown              // that of a session
 	callPunch              // that of a node behind NAT which is dialing too
 )
@@ -92,7 +93,7 @@ func (l *Layer) dial(addr netip.AddrPort, attempts int, how call, done func(*Ses
 		l.env.Count("drop_dial_limit")
 		return false
 	}
-	if d != nil && d.how == callUDP {
+	if d != nil && (d.how == callUDP || d.how == callTCP) {
 		d.how = how
 		l.emitHello(d)
 	}

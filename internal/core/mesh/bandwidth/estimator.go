@@ -37,6 +37,8 @@ type Estimator struct {
 	Full func() bool
 	// Tell is called when peers must learn of the rates at once, or their next push may cut the node off or leave out its votes.
 	Tell func()
+	// OnTCP reports whether the node depends on TCP.
+	OnTCP func() bool
 	// Demand returns the bytes a second of the latest blocks, or of the votes if that is more, whether or not they have come.
 	Demand func() float64
 	// VoteDemand is the same for the votes alone.
@@ -68,6 +70,7 @@ type Estimator struct {
 	underrated stretch // of the downlink
 	bursts     bursts
 	guard      guard
+	series     series
 	// limitedUntil is when DownlinkLimits may next bring a train forward.
 	limitedUntil env.Time
 	trials       trials
@@ -109,6 +112,7 @@ func New(c Config) *Estimator {
 	e.up.cuts, e.down.cuts = "link_cuts", "link_down_cuts"
 	none := func() float64 { return 0 }
 	e.Demand, e.VoteDemand, e.Backlog, e.Tell = none, none, func() int { return 0 }, func() {}
+	e.OnTCP = func() bool { return false }
 	e.recall(c.Remembered)
 	return e
 }
@@ -123,7 +127,7 @@ func (e *Estimator) Start(table peer.Table, sender uplink.Sender, busy func() bo
 }
 
 // Forget takes the rates back to the configured ones, or at least the first guesses. It is for a node that has moved to TCP, which what
-// was found of UDP may not hold for. Nothing is measured there.
+// was found of UDP may not hold for.
 func (e *Estimator) Forget() {
 	forget := func(d *direction, guess float64) {
 		if d.limit < math.Inf(1) {

@@ -62,6 +62,9 @@ type turn struct {
 // Left implements uplink.Feedback.
 func (e *Estimator) Left(t uplink.Turn) {
 	if t.To.TCP { // which paces itself, and whose gaps are datagrams that votes have overtaken
+		if t.Class == wire.Live && t.Bytes > smallDatagram && e.OnTCP() {
+			e.pushedOverTCP(t)
+		}
 		return
 	}
 	if t.Class != wire.Control { // which may need no answer

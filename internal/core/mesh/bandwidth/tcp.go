@@ -1,0 +1,109 @@
+package bandwidth
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// TCP hides loss, and a train would measure a connection's window. So a node on TCP finds its uplink from the delay of the
+// blocks that it pushes. Small probes queue behind the data. If the later ones take longer, it has sent faster than the
+// connections deliver, and by how much. Medians keep a retransmission or one slow peer from deciding.
+
+const (
+	// A series has seriesMarks probes, and is judged once seriesAnswers are back.
+	seriesMarks, seriesAnswers = 16, 14
+	// They are markBytes apart, and markGap at least.
+	markBytes, markGap = 16 << 10, 6 * time.Millisecond
+	// A series ends unjudged when the uplink idles for seriesIdle, or answers are still missing after seriesLife.
+	seriesIdle, seriesLife = 100 * time.Millisecond, 5 * time.Second
+	// A delay that grows by overSlope of the time shows a full link. The rate then goes to drainShare of what was delivered.
+	overSlope, drainShare = 0.25, 0.9
+	// Otherwise it rises by firstRise, and by laterRise once it has been cut.
+	firstRise, laterRise = 2, 1.25
+)
+
+// mark is a probe that has left behind block data.
+type mark struct {
+	to       *peer.Peer
+	id       uint16
+	at       env.Time
+	offset   int // the series' bytes before it
+	answered env.Time
+}
+
+// series is the probes of one stretch of sending.
+type series struct {
+	marks    []mark
+	bytes    int
+	busyTill env.Time
+	answers  int
+	wasCut   bool // outlasts the series
+}
+
+// pushedOverTCP takes a turn of pushed data, on a node that depends on TCP.
+func (e *Estimator) pushedOverTCP(t uplink.Turn) {
+	s := &e.series
+	full := len(s.marks) == seriesMarks
+	if full && t.At-s.marks[0].at > seriesLife || !full && t.At > s.busyTill+seriesIdle {
+		*s, full = series{wasCut: s.wasCut}, false
+	}
+	if full {
+		return
+	}
+	s.bytes, s.busyTill = s.bytes+t.Bytes, t.At+uplink.Duration(t.Bytes, e.up.rate)
+	if n := len(s.marks); n > 0 && (s.bytes-s.marks[n-1].offset < markBytes || t.At-s.marks[n-1].at < markGap) {
+		return
+	}
+	e.lastID++
+	s.marks = append(s.marks, mark{to: t.To, id: e.lastID, at: t.At, offset: s.bytes})
+	probe := uplink.Run{To: t.To, Class: wire.Live, Rank: math.MinInt64, Messages: []wire.Message{&wire.Probe{ID: e.lastID}}}
+	e.env.After(0, func() { e.uplink.Queue(probe) }) // the scheduler is amid a turn
+}
+
+func (e *Estimator) onMarkAnswered(from *peer.Peer, id uint16) {
+	s, now := &e.series, e.env.Now()
+	i := slices.IndexFunc(s.marks, func(m mark) bool { return m.to == from && m.id == id && m.answered == 0 })
+	if i < 0 {
+		return
+	}
+	s.marks[i].answered = now
+	if s.answers++; s.answers < seriesAnswers || len(s.marks) < seriesMarks {
+		return
+	}
+	early, late := s.marks[:seriesMarks/2], s.marks[seriesMarks/2:]
+	a, b := early[len(early)/2], late[len(late)/2]
+	took := (b.at - a.at).Seconds()
+	sent, slope := float64(b.offset-a.offset)/took, (medianDelay(late, now)-medianDelay(early, now)).Seconds()/took
+	rate := e.up.rate
+	switch {
+	case slope > overSlope:
+		rate, s.wasCut = max(drainShare*min(sent, rate)/(1+slope), rate/firstRise), true
+	case sent < fullShare*rate: // the rate was not what held the data back
+	case s.wasCut:
+		rate *= laterRise
+	default:
+		rate *= firstRise
+	}
+	e.up.rate = min(max(rate, minRate), e.up.limit, maxUnverified)
+	e.up.tested = e.up.rate
+	*s = series{wasCut: s.wasCut}
+}
+
+// medianDelay returns how much longer than a round trip some probes took. One that is still out counts as back now.
+func medianDelay(marks []mark, now env.Time) time.Duration {
+	delays := make([]time.Duration, len(marks))
+	for i, m := range marks {
+		if m.answered == 0 {
+			m.answered = now
+		}
+		delays[i] = m.answered - m.at - m.to.RTT
+	}
+	slices.Sort(delays)
+	return delays[len(delays)/2]
+}

@@ -22,10 +22,14 @@ const (
 	markBytes, markGap = 16 << 10, 6 * time.Millisecond
 	// A series ends unjudged when the uplink idles for seriesIdle, or answers are still missing after seriesLife.
 	seriesIdle, seriesLife = 100 * time.Millisecond, 5 * time.Second
-	// A delay that grows by overSlope of the time shows a full link. The rate then goes to drainShare of what was delivered.
-	overSlope, drainShare = 0.25, 0.9
-	// Otherwise it rises by firstRise, and by laterRise once it has been cut.
-	firstRise, laterRise = 2, 1.25
+	// A delay of over longDelay that grows by overSlope of the time shows a full link. The rate then goes to what was delivered.
+	longDelay, overSlope = 100 * time.Millisecond, 0.1
+	// Below shortDelay the rate rises. In between, a queue drains or a window opens, and the rate stays.
+	shortDelay = 50 * time.Millisecond
+	// One series changes the rate by a factor of firstStep at most, and of laterStep once it has been cut.
+	firstStep, laterStep = 2, 1.2
+	// tcpShare is what TCP's larger headers and its retransmissions leave of a configured rate.
+	tcpShare = 0.95
 )
 
 // mark is a probe that has left behind block data.
@@ -79,18 +83,19 @@ func (e *Estimator) onMarkAnswered(from *peer.Peer, id uint16) {
 	early, late := s.marks[:seriesMarks/2], s.marks[seriesMarks/2:]
 	a, b := early[len(early)/2], late[len(late)/2]
 	took := (b.at - a.at).Seconds()
-	sent, slope := float64(b.offset-a.offset)/took, (medianDelay(late, now)-medianDelay(early, now)).Seconds()/took
-	rate := e.up.rate
-	switch {
-	case slope > overSlope:
-		rate, s.wasCut = max(drainShare*min(sent, rate)/(1+slope), rate/firstRise), true
-	case sent < fullShare*rate: // the rate was not what held the data back
-	case s.wasCut:
-		rate *= laterRise
-	default:
-		rate *= firstRise
+	delay := medianDelay(late, now)
+	sent, slope := float64(b.offset-a.offset)/took, (delay-medianDelay(early, now)).Seconds()/took
+	rate, step := e.up.rate, float64(firstStep)
+	if s.wasCut {
+		step = laterStep
 	}
-	e.up.rate = min(max(rate, minRate), e.up.limit, maxUnverified)
+	switch {
+	case delay > longDelay && slope > overSlope:
+		rate, s.wasCut = max(min(sent, rate)/(1+slope), rate/step), true
+	case delay < shortDelay && sent >= fullShare*rate: // else the rate was not what held the data back
+		rate *= step
+	}
+	e.up.rate = min(max(rate, minRate), tcpShare*e.up.limit, maxUnverified)
 	e.up.tested = e.up.rate
 	*s = series{wasCut: s.wasCut}
 }

@@ -74,6 +74,9 @@ func (p *Peer) SmoothedRTT() time.Duration {
 	return smoothed
 }
 
+// tcpRounds is how many round trips more an answer may take on TCP.
+const tcpRounds = 2
+
 // Timeout is how long to wait for an answer that the peer sends at once: the probe timeout of
 // RFC 9002, section 6.2.1, and a scheduling and a queueing delay each way.
 // The caller adds what its own protocol lets the answer be delayed by.
@@ -81,6 +84,9 @@ func (p *Peer) Timeout() time.Duration {
 	smoothed, variance := p.estimate()
 	if smoothed == 0 {
 		return initialTimeout + p.heldUp()
+	}
+	if p.TCP { // which repairs a loss by itself, and may first have to widen its window
+		smoothed += tcpRounds * p.RTT
 	}
 	return min(smoothed+max(4*variance, granularity)+p.heldUp(), maxTimeout)
 }

@@ -70,6 +70,7 @@ type Estimator struct {
 	underrated stretch // of the downlink
 	bursts     bursts
 	guard      guard
+	echoes     echoes
 	series     series
 	// limitedUntil is when DownlinkLimits may next bring a train forward.
 	limitedUntil env.Time
@@ -176,6 +177,9 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, wait
 // If they are several, no gap lies before or among them.
 func (e *Estimator) ReceivedRun(from *peer.Peer, carrier wire.Type, n, bytes int, waited time.Duration) {
 	if e.received += bytes; from.TCP {
+		if e.OnTCP() {
+			e.receivedOverTCP(from)
+		}
 		return
 	}
 	e.noteArrival(from, carrier, n, bytes)

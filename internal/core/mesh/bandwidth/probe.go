@@ -87,6 +87,7 @@ func (e *Estimator) missed(d *direction, id uint16) {
 
 func (e *Estimator) onProbeAck(from *peer.Peer, m *wire.ProbeAck) {
 	e.onMarkAnswered(from, m.ID)
+	e.onEcho(from, m.ID)
 	e.up.fan.answered(from, m.ID, e.env.Now())
 	if p := e.probes[m.ID]; p != nil && p.to == from {
 		delete(e.probes, m.ID)

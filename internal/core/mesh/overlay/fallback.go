@@ -20,6 +20,9 @@ const (
 	udpGrace, aloneGrace = 500 * time.Millisecond, 2 * time.Second
 	// In each tick, so many suspect contacts are dialed again: a few while TCP is only a hope, and many once it has answered.
 	hopefulRedials, redials = 2, 64
+	// A node that some peers still answer by UDP takes the fault for its own after outvotedFor. By then the others
+	// would have found that it is theirs.
+	outvotedFor = 5 * time.Second
 	// returnHellos is how many Hellos ask whether UDP is back.
 	returnHellos = 2
 )
@@ -30,12 +33,13 @@ var returnBackoff = env.Backoff{First: time.Second, Last: 10 * time.Second}
 // fallback is how far a node has come to depend on TCP.
 type fallback struct {
 	// byTCP counts the answering peers that this node has called by TCP, and byUDP those on UDP, as of the last tick.
-	byTCP, byUDP int
-	aloneSince   env.Time // or env.Never
-	udpFailed    bool     // a try of UDP has been in vain
-	trying       int      // the tries that are under way
-	pause        time.Duration
-	tryAt        env.Time
+	byTCP, byUDP  int
+	aloneSince    env.Time // or env.Never
+	outvotedSince env.Time // since when most peers that have UDP answer only by TCP, or env.Never
+	udpFailed     bool     // a try of UDP has been in vain
+	trying        int      // the tries that are under way
+	pause         time.Duration
+	tryAt         env.Time
 }
 
 // calledByTCP reports whether the session is on a connection that this node has made.
@@ -76,11 +80,14 @@ func (o *Overlay) reviseTransport() {
 	}
 	f, now := &o.fallback, o.env.Now()
 	f.byTCP, f.byUDP = 0, 0
+	open := 0 // of byTCP, those that say that UDP reaches them
 	for _, c := range o.roster.items {
 		switch {
 		case c.Suspect():
 		case c.calledByTCP():
-			f.byTCP++
+			if f.byTCP++; c.dialable() {
+				open++
+			}
 		case !c.TCP:
 			f.byUDP++
 		}
@@ -99,7 +106,11 @@ func (o *Overlay) reviseTransport() {
 	default:
 		f.udpFailed, f.pause = false, 0
 	}
-	onTCP := f.udpFailed && f.byTCP > f.byUDP || o.starvation.prefer && f.byTCP > 0
+	if f.outvotedSince = min(f.outvotedSince, now); open <= f.byUDP {
+		f.outvotedSince = env.Never
+	}
+	lacksUDP := f.byUDP == 0 && f.byTCP > 0 || now-outvotedFor >= f.outvotedSince || o.reach.onTCP && open > f.byUDP
+	onTCP := f.udpFailed && lacksUDP || o.starvation.prefer && f.byTCP > 0
 	if f.byTCP+f.byUDP > 0 && onTCP != o.reach.onTCP { // an outage says nothing of either
 		if o.reach.setOnTCP(onTCP); onTCP {
 			o.onLeftUDP()

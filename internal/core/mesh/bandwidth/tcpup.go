@@ -85,10 +85,7 @@ func (e *Estimator) onMarkAnswered(from *peer.Peer, id uint16) {
 	took := (b.at - a.at).Seconds()
 	delay := medianDelay(late, now)
 	sent, slope := float64(b.offset-a.offset)/took, (delay-medianDelay(early, now)).Seconds()/took
-	rate, step := e.up.rate, float64(firstStep)
-	if s.wasCut {
-		step = laterStep
-	}
+	rate, step := e.up.rate, stepAfter(s.wasCut)
 	switch {
 	case delay > longDelay && slope > overSlope:
 		rate, s.wasCut = max(min(sent, rate)/(1+slope), rate/step), true
@@ -98,6 +95,13 @@ func (e *Estimator) onMarkAnswered(from *peer.Peer, id uint16) {
 	e.up.rate = min(max(rate, minRate), tcpShare*e.up.limit, maxUnverified)
 	e.up.tested = e.up.rate
 	*s = series{wasCut: s.wasCut}
+}
+
+func stepAfter(cut bool) float64 {
+	if cut {
+		return laterStep
+	}
+	return firstStep
 }
 
 // medianDelay returns how much longer than a round trip some probes took. One that is still out counts as back now.

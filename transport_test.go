@@ -189,6 +189,31 @@ func TestANodeOnTCPIsBackSoonAfterItsPeersRestart(t *testing.T) {
 	})
 }
 
+func TestACallerWithTheAddressOfAUDPPeerLeavesThatSessionAlone(t *testing.T) {
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := autoNet(t, 4)
+		first, neighbour, caller := net.Members[0], net.Members[1], net.Members[3]
+		neighbour.Config.Transport = larkcast.TransportUDP
+		caller.Config.Transport, caller.CallsFrom = larkcast.TransportTCP, neighbour.Config.Listen
+		for _, m := range net.Members[:3] {
+			m.Start()
+		}
+		time.Sleep(time.Minute)
+		nodetest.Must(t, caller.Start().WaitReady(nodetest.Context(t)))
+		takesPart(t, first, caller)
+		takesPart(t, first, neighbour)
+		peers, err := first.Peers()
+		nodetest.Must(t, err)
+		peers = slices.DeleteFunc(peers, func(p larkcast.Peer) bool { return p.Address != neighbour.Config.Listen })
+		kept := func(p larkcast.Peer) bool {
+			return p.Key == neighbour.Key() && p.Transport == "udp" && p.AgeSeconds > 59
+		}
+		if len(peers) != 2 || !slices.ContainsFunc(peers, kept) {
+			t.Errorf("at that address are %+v", peers)
+		}
+	})
+}
+
 func TestANodeStartsThoughAnotherProgramHasItsTCPPort(t *testing.T) {
 	nodetest.Virtual(t, func(t *testing.T) {
 		net := autoNet(t, 2)

@@ -88,8 +88,9 @@ func (w *world) listen(addr net.Addr) net.Listener {
 	return l
 }
 
-func (w *world) dial(address string) (net.Conn, error) {
-	from := w.newTCPAddr()
+func (w *world) dial(address string) (net.Conn, error) { return w.dialFrom(w.newTCPAddr(), address) }
+
+func (w *world) dialFrom(from net.Addr, address string) (net.Conn, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	l := w.listeners[address]
@@ -102,7 +103,10 @@ func (w *world) dial(address string) (net.Conn, error) {
 }
 
 // connector is the TCP of nodes in virtual time.
-type connector struct{ *world }
+type connector struct {
+	*world
+	from string // the source of all its calls, or empty for a new port each time
+}
 
 func (c connector) Listen(at netip.AddrPort) (net.Listener, error) {
 	c.mu.Lock()
@@ -115,6 +119,9 @@ func (c connector) Listen(at netip.AddrPort) (net.Listener, error) {
 }
 
 func (c connector) Dial(_ context.Context, _ netip.Addr, to netip.AddrPort) (net.Conn, error) {
+	if c.from != "" {
+		return c.dialFrom(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(c.from)), to.String())
+	}
 	return c.dial(to.String())
 }
 

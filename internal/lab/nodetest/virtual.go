@@ -90,7 +90,7 @@ func (w *world) Listen(address string, _ int) (udp.Socket, error) {
 	return w.sockets[addr], nil
 }
 
-func (w *world) TCP() tcp.Network { return connector{w} }
+func (w *world) TCP() tcp.Network { return connector{world: w} }
 
 func (w *world) SendAside(listen netip.Addr, d wire.Datagram) {
 	w.send(netip.AddrPortFrom(listen, w.reserve(1)), []wire.Datagram{d})

@@ -1,0 +1,50 @@
+package faults_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+)
+
+// withOneOddLink runs twelve nodes on fast links, of which one has no UDP, so that all may use TCP, and one is changed.
+func withOneOddLink(t *testing.T, produces bool, change func(*scenario.Link)) *faults.Outcome {
+	s := scenario.Builtin()
+	s.Nodes, s.Events, s.Votes.Rate, s.Churn.PerHour = 12, nil, 0, 0
+	s.Warmup.Duration, s.Duration.Duration, s.Drain.Duration = time.Minute, 30*time.Second, 10*time.Second
+	s.Blocks.Size, s.Blocks.Interval.Duration = scenario.Sizes{Min: 1_500_000, Max: 1_500_000}, 3*time.Second
+	s.Links = slices.Repeat([]scenario.Link{{UpMbit: 100, DownMbit: 100, AccessMs: 2, QueueMs: 50, LossBurst: 1, MTU: scenario.MaxMTU, Share: 1.0 / 12}}, 3)
+	s.Links[0].Name, s.Links[0].Share, s.Links[0].UpMbit = "open", 10.0/12, 200
+	s.Links[1].Name, s.Links[1].NoUDP = "office", 1
+	s.Links[2].Name = "odd"
+	change(&s.Links[2])
+	if s.Blocks.Producers, s.Blocks.ProducerLink = 1, (scenario.Names{"open"}); produces {
+		s.Blocks.ProducerLink = scenario.Names{"odd"}
+	}
+	return run(t, &faults.Trial{Plan: must(plan.New(s))})
+}
+
+// The limits hold once the minute of the warm-up is over.
+func TestANodeOnTCPKeepsUpWithNoRatesConfigured(t *testing.T) {
+	for name, c := range map[string]struct {
+		produces bool
+		within   float64
+		change   func(*scenario.Link)
+	}{
+		"UDP is policed below the chain's rate":  {false, 1.5, func(l *scenario.Link) { l.Down = scenario.Limits{PolicerPPS: 150, PolicerBurst: 30} }},
+		"a producer's uplink is above the guess": {true, 0.9, func(l *scenario.Link) { l.NoUDP = 1 }},
+		"a producer's uplink is below the guess": {true, 3, func(l *scenario.Link) { l.NoUDP, l.UpMbit = 1, 10 }},
+		"a slow downlink":                        {false, 3, func(l *scenario.Link) { l.NoUDP, l.UpMbit, l.DownMbit = 1, 2, 7 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := withOneOddLink(t, c.produces, c.change)
+			if t.Log(o.Latency.P50, o.Latency.P99, o.Counters["moves_to_tcp"]); o.Missed > 0 || float64(o.Latency.P99) > c.within || o.Counters["moves_to_tcp"] != 2 {
+				t.Errorf("%d missed, p99 %v s, %d moves to TCP", o.Missed, o.Latency.P99, o.Counters["moves_to_tcp"])
+			}
+		})
+	}
+}

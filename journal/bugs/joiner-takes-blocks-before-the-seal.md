@@ -48,6 +48,7 @@ The node then refuses that key's blocks, with a note, and fetches them when thos
 
 Simulated, among twelve nodes: with quotes switched off the forged block is saved on a new disk, on an old one and after a pause, and with them in none.
 Forged quotes, those of two nodes, and old ones beside three live answers seal nothing (`TestQuotesSealNoKeyAgainstTheTrustedNodes`).
+On eight real processes, with all three trusted nodes killed, a joiner of `54797c30` served the forged block. With quotes it was ready with the true ones, refused that one, and had the note `producer_sealed`. Each ran once.
 
 ## What remains
 

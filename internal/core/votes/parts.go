@@ -18,6 +18,8 @@ const (
 	partGap = 25 * time.Millisecond
 	// A vote is given up, and left to recovery, after partTries wants in a row that bring nothing, or at joinTime.
 	partTries, joinTime = 3, Window / 2
+	// Parts are asked for on askedShare of the downlink. One that overflows has dropped them itself, and more would take the room of its blocks.
+	askedShare = 0.1
 	// maxJoiningBytes bounds the votes that lack parts, by the sizes that they claim and joinOverhead for each.
 	maxJoiningBytes, joinOverhead = 16 << 20, 1 << 10
 	// maxWrappings is how many messages may wait for one vote of one peer: an express, a handoff, a last hop and an answer.
@@ -59,15 +61,13 @@ type joiner struct {
 	relay  *relay
 	// joined takes the message that some parts stood for.
 	joined func(*peer.Peer, wire.Message)
-	// hasRoom reports whether the downlink has room for parts that it may itself have dropped.
-	hasRoom func() bool
 
 	senders map[*peer.Peer]*joins
 	bytes   int
 
-	// resent is charged with the parts that are sent again, and resentTo with one peer's.
-	resent   env.Bucket
-	resentTo peer.Slot[env.Bucket]
+	// asked is charged with the parts that the node asks for, resent with those that it sends again, and resentTo with one peer's.
+	asked, resent env.Bucket
+	resentTo      peer.Slot[env.Bucket]
 }
 
 // joins is one peer's votes that lack parts.
@@ -199,7 +199,7 @@ func (jr *joiner) ask(from *peer.Peer, ref wire.LargeRef, j *join) {
 	case j.held != nil:
 		jr.end(from, ref)
 		return
-	case j.tries == partTries || jr.env.Now()-j.began > joinTime || from.Gone || !jr.hasRoom():
+	case j.tries == partTries || jr.env.Now()-j.began > joinTime || from.Gone:
 		jr.env.Count("vote_joins_abandoned")
 		jr.end(from, ref)
 		return
@@ -212,7 +212,16 @@ func (jr *joiner) ask(from *peer.Peer, ref wire.LargeRef, j *join) {
 	}
 	j.tries++
 	j.timer.Reset(from.Timeout())
-	jr.out.send(from, rankControl, want)
+	_, down := jr.out.uplink.Rates()
+	rate := down * askedShare
+	if jr.asked.Take(jr.env.Now(), float64(partsSize(j.missing)), rate, max(rate*loadPeriod.Seconds(), 2*wire.MaxLargeVote)) {
+		jr.out.send(from, rankControl, want)
+	}
+}
+
+// partsSize returns what some parts put on the wire at most.
+func partsSize(parts uint32) int {
+	return bits.OnesCount32(parts) * (wire.MaxDatagram + wire.IPOverhead)
 }
 
 // resend answers a want for parts. A delegate that asks for them is at work, so it gets more time for its ack.
@@ -222,7 +231,7 @@ func (jr *joiner) resend(to *peer.Peer, want *wire.VotePartWant) {
 		return
 	}
 	missing := want.Missing & (1<<wire.PartsOf(len(vote.Data)) - 1)
-	size, awaited := bits.OnesCount32(missing)*(wire.MaxDatagram+wire.IPOverhead), false
+	size, awaited := partsSize(missing), false
 	for _, seq := range want.Handoffs[:min(len(want.Handoffs), maxWrappings)] {
 		awaited = jr.relay.handoffs.prolong(seq, to, vote) || awaited
 	}

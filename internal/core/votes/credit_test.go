@@ -207,7 +207,7 @@ func TestARelayWithManyHandoffsInFlightStillCasts(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 0)
 	voter := w.nodes[0]
-	pending := voter.relay.handoffs.pending
+	handoffs := voter.relay.handoffs
 	var refused []error
 	cast := func() {
 		voter.AwaitCredit(MaxWait, Terms{}, func() {
@@ -215,18 +215,16 @@ func TestARelayWithManyHandoffsInFlightStillCasts(t *testing.T) {
 			refused = append(refused, err)
 		})
 	}
-	for len(pending) < maxHandoffs*3/4 {
-		pending[uint16(len(pending))] = new(job)
+	for len(handoffs.pending) < maxRelayed {
+		handoffs.pending[uint16(len(handoffs.pending))] = new(job)
 	}
 	cast()
-	for len(pending) < maxHandoffs {
-		pending[uint16(len(pending))] = new(job)
-	}
+	handoffs.own = maxOwn
 	cast()
 	if len(refused) != 1 || refused[0] != nil {
 		t.Fatalf("the first cast should have been taken, and the second should wait: %v", refused)
 	}
-	clear(pending)
+	handoffs.own = 0
 	voter.caster.line.advance()
 	if len(refused) != 2 || refused[1] != nil {
 		t.Errorf("once there was room: %v", refused)

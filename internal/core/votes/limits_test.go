@@ -148,7 +148,7 @@ func TestOverloadIsShedFromTheLoudestVotersAndEndsByItself(t *testing.T) {
 	w.run(3 * Window)
 	w.expect(w.nodes, after, 1)
 	for _, n := range w.nodes {
-		if s := n.Status(); s.Shedding || len(n.relay.handoffs.pending)+len(n.relay.handoffs.echoes)+len(n.relay.outbox.votes) > 0 {
+		if s := n.Status(); s.Shedding || len(n.relay.handoffs.pending)+n.relay.handoffs.own+len(n.relay.handoffs.echoes)+len(n.relay.outbox.votes) > 0 {
 			t.Errorf("a node has not come to rest: %+v", s)
 		}
 	}

@@ -83,6 +83,57 @@ func TestALostPartCostsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestPartsThatADownlinkDropsAreAskedForOnATenthOfIt(t *testing.T) {
+	w := newWorld(t, 4, 0, largeVotes, func(w *world) { w.nodes[0].down = 20 * mbit })
+	n, asked := w.nodes[0], 0
+	n.filter = func(m wire.Message) wire.Message {
+		if want, ok := m.(*wire.VotePartWant); ok {
+			asked += partsSize(want.Missing)
+		}
+		return m
+	}
+	n.choked = 4 * mbit
+	w.voteSized(w.nodes[1:], []int{wire.MaxLargeVote}, 50, 10*time.Second)
+	if most := n.down * askedShare * 11; asked == 0 || float64(asked) > most {
+		t.Errorf("it asked for %d bytes again, of %.0f allowed", asked, most)
+	}
+}
+
+func TestLargeVotesPassSentriesBothWaysAndFollowGroups(t *testing.T) {
+	w := newWorld(t, 24, 0, largeVotes)
+	hidden, sentries := w.nodes[0], w.nodes[1:3]
+	hidden.hideBehind(sentries)
+	for _, n := range w.nodes[3:] {
+		n.do(func() { n.Read(false, wire.GroupsOf(1)) })
+	}
+	w.run(3 * Window)
+	w.lose(0.05)
+	var read, others []string
+	for i := range 100 {
+		data := string(rune(i%2)) + w.ballot(3400+i*290)
+		if err := w.nodes[i/2%6].cast(data); err != nil {
+			t.Fatal(err)
+		}
+		if w.run(200 * time.Millisecond); i%2 == 1 {
+			read = append(read, data)
+		} else {
+			others = append(others, data)
+		}
+	}
+	w.run(retention)
+	w.expect(w.nodes, read, 1)
+	w.expect(w.nodes[:3], others, 1)
+	spared := 0
+	for _, n := range w.nodes[6:] {
+		if n.window.narrow() && len(n.got) < len(read)+len(others)/4 {
+			spared++
+		}
+	}
+	if spared < 8 {
+		t.Errorf("only %d nodes were spared the other group", spared)
+	}
+}
+
 func TestMaxVoteBytesLimitsOnlyWhatANodeSigns(t *testing.T) {
 	w := newWorld(t, 4, 0)
 	raised := *w.network

@@ -21,6 +21,7 @@ type handoffs struct {
 
 	seq      uint16
 	pending  map[uint16]*job
+	own      int                 // how many of those are the outbox's
 	echoes   map[*wire.Vote]*job // passes, by the vote whose return stands for all of theirs
 	lastEcho peer.Slot[env.Time]
 }
@@ -51,11 +52,12 @@ func newHandoffs(out *sender, w *window, probe func(*peer.Peer)) *handoffs {
 }
 
 // crowded reports whether the node's own votes might find no place among the handoffs that await an answer.
-func (h *handoffs) crowded() bool { return len(h.pending) > maxHandoffs-ownHandoffs }
+// Those of others' votes have places apart, so relaying never refuses a cast.
+func (h *handoffs) crowded() bool { return h.own > maxOwn-ownHandoffs }
 
 // start offers a job to its first delegate, who is nil if there is none.
 func (h *handoffs) start(first *peer.Peer, j *job) {
-	if len(h.pending) >= maxHandoffs {
+	if j.own != nil && h.own >= maxOwn || j.own == nil && len(h.pending)-h.own >= maxRelayed {
 		h.env.Add("drop_vote_no_delegate", len(j.message.Votes))
 		if j.own != nil {
 			j.own.abandoned()
@@ -66,6 +68,9 @@ func (h *handoffs) start(first *peer.Peer, j *job) {
 		h.seq++
 	}
 	j.all, j.first, j.message.Seq, h.pending[h.seq] = h, first, h.seq, j
+	if j.own != nil {
+		h.own++
+	}
 	if j.message.Passes > 0 {
 		j.echo = echoOf(j.message.Votes)
 		h.echoes[j.echo] = j
@@ -80,7 +85,9 @@ func echoOf(votes []*wire.Vote) *wire.Vote {
 
 func (h *handoffs) end(j *job) {
 	if h.pending[j.message.Seq] == j {
-		delete(h.pending, j.message.Seq)
+		if delete(h.pending, j.message.Seq); j.own != nil {
+			h.own--
+		}
 	}
 	if h.echoes[j.echo] == j {
 		delete(h.echoes, j.echo)

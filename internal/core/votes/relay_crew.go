@@ -172,7 +172,8 @@ func (cs *crews) draw(t task) *crew {
 		needed := least > 0 && (!entrant.narrow || holders == 0) || lacking > 0
 		switch {
 		case entrant.Peer != self && !cs.fit(entrant.Peer):
-			c.rest, c.standsIn = append(c.rest, entrant.Peer), c.standsIn || needed
+			// Its neighbours know its lag better. A stand-in for each sender's view of it would send every member a run of its own.
+			c.rest, c.standsIn = append(c.rest, entrant.Peer), c.standsIn || needed && entrant.Promptness() >= crewPromptness
 			continue
 		case entrant.Peer == self:
 			c.includesSelf = c.includesSelf || needed

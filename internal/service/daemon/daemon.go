@@ -62,6 +62,9 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer queue.Flush()
 	c.Node.Logger = slog.New(queue)
 	relaxTimers()
+	if c.Processors > 0 { // the process is nothing but a node
+		useHugePages()
+	}
 	limitMemory(c.Memory, 0)
 	governor := newGovernor(c.Processors)
 	log := c.Node.Logger

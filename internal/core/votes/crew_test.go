@@ -1,9 +1,11 @@
 package votes
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -40,5 +42,28 @@ func TestALaggingNeighbourhoodGetsFewerRunsThanAnIdleOne(t *testing.T) {
 	idle, lagging := lastHopRuns(t, 0), lastHopRuns(t, 200*time.Millisecond)
 	if lagging >= idle {
 		t.Errorf("it was sent %d runs, and %d while idle", lagging, idle)
+	}
+}
+
+func TestTheLeastLagHalvesTheRuns(t *testing.T) {
+	t.Parallel()
+	idle, lagging := lastHopRuns(t, 0), lastHopRuns(t, 5*time.Millisecond)
+	if 10*lagging > 6*idle {
+		t.Errorf("it was sent %d runs, and %d while idle", lagging, idle)
+	}
+}
+
+func TestAWinnerHasAStandInIfItFailsAndNotIfItOnlyLags(t *testing.T) {
+	t.Parallel()
+	_, voters := busyWorld(t)
+	n := voters[0]
+	winner := n.view[n.gatherers()[0]]
+	winner.SetLag(200 * time.Millisecond)
+	if c := n.relay.crews.draw(task{}); slices.Contains(c.others, winner) || c.standsIn {
+		t.Errorf("a winner that lags: it is kept, or stood in for (%v)", c.standsIn)
+	}
+	*n.relay.crews.benched.Of(winner) = env.Never
+	if !n.relay.crews.draw(task{}).standsIn {
+		t.Error("nobody stands in for a winner that has failed too")
 	}
 }

@@ -83,9 +83,11 @@ func (cs *crews) present(t task) *crew {
 	return c
 }
 
-func (cs *crews) fit(p *peer.Peer) bool {
-	return cs.benched.Get(p) <= cs.env.Now() && p.Usable(cs.env.Now()) && p.Score(cs.env.Now()) >= crewScore && p.Promptness() >= crewPromptness &&
-		cs.load.fitsDownlinkOf(p)
+func (cs *crews) fit(p *peer.Peer) bool { return cs.sound(p) && p.Promptness() >= crewPromptness }
+
+// sound is fit, but for the lag.
+func (cs *crews) sound(p *peer.Peer) bool {
+	return cs.benched.Get(p) <= cs.env.Now() && p.Usable(cs.env.Now()) && p.Score(cs.env.Now()) >= crewScore && cs.load.fitsDownlinkOf(p)
 }
 
 // pick returns a candidate to give some bytes of work to, from the crew if it can. It leaves out those that are slower
@@ -173,7 +175,7 @@ func (cs *crews) draw(t task) *crew {
 		switch {
 		case entrant.Peer != self && !cs.fit(entrant.Peer):
 			// Its neighbours know its lag better. A stand-in for each sender's view of it would send every member a run of its own.
-			c.rest, c.standsIn = append(c.rest, entrant.Peer), c.standsIn || needed && entrant.Promptness() >= crewPromptness
+			c.rest, c.standsIn = append(c.rest, entrant.Peer), c.standsIn || needed && !cs.sound(entrant.Peer)
 			continue
 		case entrant.Peer == self:
 			c.includesSelf = c.includesSelf || needed

@@ -67,6 +67,18 @@ func TestThePullWaitsLongerForSilenceIfMostNeighboursLag(t *testing.T) {
 	}
 }
 
+func TestALagThatIsLessThanTheJitterLeavesThePushLean(t *testing.T) {
+	b := newSample(0, 1_500_000, 3)
+	for lag, want := range map[time.Duration]float64{tick / 4: leanPush, 2 * tick: widePush} {
+		r := newRig(8, 0)
+		r.tell(lag, r.Contacts[:3])
+		r.push(b, b.Layout().DataStripes()+2, func(stripe int) bool { return stripe != 1 })
+		if r.run(time.Second); r.advisor.advice.push != want {
+			t.Errorf("three of eight lag by %v: it asks for %.2f block sizes", lag, r.advisor.advice.push)
+		}
+	}
+}
+
 func TestARelayRedirectsIfItLagsFarMoreThanItsNeighbours(t *testing.T) {
 	b := newSample(0, 1_500_000, 3)
 	for theirs, want := range map[time.Duration]uint64{0: 1, 200 * time.Millisecond: 0} {

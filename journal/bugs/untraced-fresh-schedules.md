@@ -12,4 +12,4 @@
 | A node is unready for up to 7 s, though it lacks nothing. | 191100273f, 191100528f, 191101354f, 191600040fm. The second and the last wait for [a greedy burst](../sweeps-after-the-redesign.md). |
 | A producer pushes 3.6 block sizes where 3 are allowed. | 191500041s |
 
-**Test.** `TestUntracedSchedulesKeepEveryPromise` replays one seed of the third row, and is expected to fail.
+**Test.** `TestUntracedSchedulesKeepEveryPromise` replays the third row, and is expected to fail. Any change of timing decides anew which of its seeds do.

@@ -58,11 +58,8 @@ func TestFreshSchedulesWithCausesOfTheirOwnKeepEveryPromise(t *testing.T) {
 
 // See journal/bugs/untraced-fresh-schedules.md.
 func TestUntracedSchedulesKeepEveryPromise(t *testing.T) {
-	for name, rule := range map[string]check.Rule{"191200515v": check.VotesRefused} {
-		t.Run(name, func(t *testing.T) {
-			someFail(t, []string{name}, func(r check.Rule) bool { return r == rule }, func(t *testing.T, name string) []check.Violation {
-				return counted(run(t, named(name)[0].draw()))
-			})
-		})
-	}
+	names := []string{"191200245v", "191200515v", "191200515vu", "191200846v"}
+	someFail(t, names, func(r check.Rule) bool { return r == check.VotesRefused }, func(t *testing.T, name string) []check.Violation {
+		return counted(run(t, named(name)[0].draw()))
+	})
 }

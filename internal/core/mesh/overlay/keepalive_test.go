@@ -136,6 +136,7 @@ func TestRoutinePingsLeaveWithOtherDatagrams(t *testing.T) {
 	node, carried := n.firstNode(false), 0
 	node.pings = 0
 	for range 100 {
+		node.flush() // which sets its clock
 		before := node.pings
 		for _, p := range node.table.items {
 			node.carry(p)

@@ -76,6 +76,8 @@ So the capacity counts each started 1,024 bytes. The voter's own limit counts vo
 
 Real: five nodes of this build and five of `977975b4` on one machine cast 2,162 small votes and 1,333 large ones. The new nodes delivered each once. Each old one counted exactly 1,333 as never having come, and dropped nothing else.
 `test/record` passed three seeds with large votes and groups, and one with an upgrade. So did 120 fresh schedules with `-votes`, and 16 of combined features.
+One of 12 with `-gathered` failed: in `681003vrlg` two voters refused 11 casts in under a second. Most clocks had jumped while 41 nodes were down, and all their live holders refused them, so size played no part.
+Our guess was that the search missed a holder that would take them. Asking the latest taker first changed nothing, and the trace then showed that no holder was left to ask. It is a known issue, with a test of its own, since later timing hides the seed.
 
 Small votes take the same ways as before: seed 125 below lost as many of them on both builds. Real: `BenchmarkLeaf` has a median of 1,467 ns a vote against 1,462, in five alternating runs that range from 1,156 to 1,581.
 

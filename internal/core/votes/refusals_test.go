@@ -3,9 +3,11 @@ package votes
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -64,6 +66,23 @@ func TestAVoterGoesOnWhileOneSlowPeerSharesItsTime(t *testing.T) {
 	}
 	w.run(Window)
 	w.vote(w.nodes[:1], 5, 2*Window)
+}
+
+// Only holders answer polls, so their refusals stand for all.
+func TestAVoterGoesOnWhileOnlyANarrowPeerSharesItsTime(t *testing.T) {
+	knownbug.Expect(t, "no peer takes this key's votes")
+	w := newWorld(t, 24, 0)
+	for _, n := range w.nodes[1:] {
+		n.do(func() { n.Read(false, wire.GroupsOf(0)) })
+	}
+	w.run(3 * Window)
+	narrow := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.window.narrow() })]
+	for _, n := range w.nodes[1:] {
+		if n != narrow {
+			n.Skew = time.Hour
+		}
+	}
+	w.vote(w.nodes[:1], 50, 2*Window)
 }
 
 // The voter's own polls would end the doubt, but are lost.

@@ -47,7 +47,7 @@ var zeros [wire.MaxLargeVote]byte
 
 func (v *roundVote) payload(size int) []byte {
 	data := make([]byte, size)
-	rest := data[copy(data[:], roundMark):]
+	rest := data[copy(data, roundMark):]
 	rest[0] = byte(v.phase)
 	binary.BigEndian.PutUint64(rest[1:], v.block.Seq)
 	copy(rest[9:], v.block.Producer[:])

@@ -75,7 +75,7 @@ So the capacity counts each started 1,024 bytes. The voter's own limit counts vo
 | the same with 3,400 | 100 | 2.40 | 1.30 |
 
 Real: five nodes of this build and five of `977975b4` on one machine cast 2,162 small votes and 1,333 large ones. The new nodes delivered each once. Each old one counted exactly 1,333 as never having come, and dropped nothing else.
-`test/record` passed three seeds with large votes and groups, and one with an upgrade. So did 120 fresh schedules with `-votes`, and 16 of combined features.
+`test/record` passed three seeds with large votes and groups, and one with an upgrade. So did 320 fresh schedules with `-votes`, and 16 of combined features.
 One of 12 with `-gathered` failed: in `681003vrlg` two voters refused 11 casts in under a second. Most clocks had jumped while 41 nodes were down, and all their live holders refused them, so size played no part.
 Our guess was that the search missed a holder that would take them. Asking the latest taker first changed nothing, and the trace then showed that no holder was left to ask. It is a known issue, with a test of its own, since later timing hides the seed.
 
@@ -92,7 +92,7 @@ The same test made a second loss: a jam owes votes for a minute, and after that 
 | | lost before | after |
 | --- | --- | --- |
 | seeds 101 to 132, summed over nodes | 42, and one seed over the limit | 5, at most 2 at a node |
-| seeds 1 to 4, for 130 s in place of 30 | 13 | 0, with no test of CPU yet |
+| seeds 1 to 4, for 130 s in place of 30 | 13 | 0, measured before the exception for CPU was added |
 
 We did not trace the last 5, of about 7.7 million deliveries.
 
@@ -128,3 +128,4 @@ With 700 nodes in one region, so that there is one gatherer, 10,000 small votes 
 In the second run that took `drop_vote_no_delegate` from 2,305 to 711, and the votes' p95 from 0.57 to 0.54 s. No cast was refused on either build, so the cause at 10,000 nodes is inferred, and stays a known issue.
 
 20,000 votes a second in 64 groups, two for each of 200 nodes, kept every promise: all were delivered, with a p95 of 0.49 s, and blocks had 0.40 s.
+On the last build, with 400 nodes and another seed, all were delivered too, and those were 0.51 and 0.46 s.

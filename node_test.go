@@ -2,10 +2,15 @@ package larkcast_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
+	"io"
 	"log/slog"
+	"math/rand/v2"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +18,8 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
@@ -230,5 +237,62 @@ func TestTwoNodesThatMissedABlockAndReturnFirstWaitForTheOthers(t *testing.T) {
 		must(t, first[0].WaitReady(nodetest.Context(t)))
 		_, err = first[0].Fetch(missed)
 		must(t, err)
+	})
+}
+
+func TestANodeWhoseLogHasStalledStartsPublishesAndStops(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.New(t, 1).Members[0]
+		unread, log := io.Pipe()
+		m.Config.Logger = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug}))
+		release := time.AfterFunc(30*time.Second, func() { unread.Close() })
+		defer unread.Close()
+		must(t, m.Start().WaitReady(nodetest.Context(t)))
+		m.MustPublish([]byte("block"))
+		must(t, m.Close())
+		if !release.Stop() {
+			t.Fatal("the node waited for its log")
+		}
+	})
+}
+
+func TestANameInAnotherUnicodeFormIsNamedAsTheCause(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 2)
+		net.Network.Name = "r\u00e9seau"
+		net.Write()
+		net.Members[0].Start()
+		net.Network.Name = "re\u0301seau"
+		net.Write()
+		stray := net.Members[1].Start()
+		time.Sleep(10 * time.Second)
+		status, err := stray.Status()
+		if must(t, err); !slices.ContainsFunc(status.Notes, func(n larkcast.Note) bool {
+			return n.Code == "wrong_network" && strings.Contains(n.Text, `"re\u0301seau"`) && strings.Contains(n.Text, "Unicode")
+		}) {
+			t.Errorf("it has the notes %v", status.Notes)
+		}
+	})
+}
+
+func TestSessionSecretsDoNotFollowFromTheCoresGenerator(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		var crypto session.Crypto
+		m := nodetest.New(t, 1).Members[0]
+		m.NewCore = func(c core.Config) *core.Node {
+			crypto = c.Crypto
+			return core.New(c)
+		}
+		m.Start()
+		cookie := func() session.Cookie {
+			identity := crypto.Identity(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), nil, rand.NewChaCha8([32]byte{}))
+			return identity.Cookie(netip.AddrPort{}, 0)
+		}
+		if first, second := cookie(), cookie(); first == second {
+			t.Fatal("one state of the generator gave the same secret twice")
+		}
 	})
 }

@@ -113,3 +113,54 @@ func TestAValidatorBehindSentriesPublishesVotesAndIsListedByThemAlone(t *testing
 		}
 	})
 }
+
+// Bootstrap nodes that start together all dial each other, so none is a stranger whose call could prove another's reach.
+func TestABootstrapNodeIsReachableWithoutAStranger(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		members := nodetest.New(t, 3).Members
+		var all []string
+		for _, m := range members {
+			m.Config.Listen = nodetest.Address(t)
+			all = append(all, m.Config.Listen)
+		}
+		for _, m := range members {
+			m.Config.Bootstrap = all
+			m.Deaf.Store(true)
+			m.Start()
+		}
+		status := func(m *nodetest.Member) larkcast.Status {
+			s, err := m.Status()
+			nodetest.Must(t, err)
+			return s
+		}
+		for _, m := range members {
+			nodetest.Until(t, "a node has dialed", func() bool { return status(m).Traffic.SentBytes["control"] > 0 })
+		}
+		for _, m := range members {
+			m.Deaf.Store(false)
+		}
+		for _, m := range members {
+			nodetest.Until(t, "a node is reachable", func() bool { return status(m).Peers.Reach == "reachable" })
+		}
+	})
+}
+
+// Healthy peers soon give up on a node that they do not hear. One that hears nobody keeps calling all its contacts.
+func TestANodeThatHearsOnlyAPeerWhichCannotHearItIsCutOff(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		members := nodetest.Running(t, 6)
+		mute, deaf := members[4], members[5]
+		time.Sleep(3 * time.Second) // all meet and remember each other
+		mute.Muted.Store(true)
+		deaf.Deaf.Store(true)
+		for cut := time.Now(); mute.Ready() == nil; time.Sleep(100 * time.Millisecond) {
+			if time.Since(cut) > 45*time.Second {
+				t.Fatal("it is still ready, though no peer has answered it for 45 s")
+			}
+		}
+		mute.Muted.Store(false)
+		must(t, mute.WaitReady(nodetest.Context(t)))
+	})
+}

@@ -5,16 +5,19 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // heldSigner says that it has been called, and signs once it is let go.
@@ -98,5 +101,91 @@ func TestAPublishThatWaitsItsTurnIsRefusedWhenItsWaitIsOver(t *testing.T) {
 		if answer.Code != http.StatusTooManyRequests {
 			t.Errorf("got %d: %s", answer.Code, answer.Body)
 		}
+	})
+}
+
+func TestConcurrentDraftsAndTheirRetriesMakeOneBlockEach(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		const drafts, bodies = 80, 30 // so some have the same bytes, under other IDs
+		net := nodetest.New(t, 1)
+		net.StartAll()
+		m := net.Members[0]
+		submitAll := func(retry bool) (seqs [drafts]uint64) {
+			var all sync.WaitGroup
+			for i := range drafts {
+				all.Go(func() {
+					draft := larkcast.Draft{Body: fmt.Append(nil, i%bodies), RequestID: fmt.Sprint(i), Retry: retry}
+					if p, err := m.SubmitDraft(nodetest.Context(t), draft); err != nil {
+						t.Errorf("draft %d: %v", i, err)
+					} else {
+						seqs[i] = p.Seq
+					}
+				})
+			}
+			all.Wait()
+			return seqs
+		}
+		first, taken := submitAll(false), map[uint64]bool{}
+		for _, seq := range first {
+			if seq > drafts || taken[seq] {
+				t.Fatalf("the drafts became blocks %v", first)
+			}
+			taken[seq] = true
+		}
+		must(t, m.Close())
+		net.StartAll()
+		if again := submitAll(true); again != first {
+			t.Errorf("the retries of blocks %v got %v", first, again)
+		}
+	})
+}
+
+// gated is a disk whose syncs wait for a gate to open, once it is shut.
+type gated struct {
+	store.FS
+	shut *atomic.Bool
+	open chan struct{}
+}
+
+type gatedFile struct {
+	store.File
+	disk gated
+}
+
+func (g gated) Append(name string) (store.File, error) {
+	f, err := g.FS.Append(name)
+	return gatedFile{f, g}, err
+}
+
+func (f gatedFile) Sync() error {
+	if f.disk.shut.Load() {
+		<-f.disk.open
+	}
+	return f.File.Sync()
+}
+
+func TestAForceThatFailedDoesNotTakeEffectLater(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.New(t, 1).Members[0]
+		shut, open := new(atomic.Bool), make(chan struct{})
+		m.Config.Bootstrap = []string{nodetest.Silent(t)}
+		m.WrapFS = func(disk store.FS) store.FS { return gated{disk, shut, open} }
+		m.Start()
+
+		shut.Store(true)
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		err := m.ForceReady(ended)
+		close(open)
+		wantError(t, err, context.Canceled)
+
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if err := m.WaitReady(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("waiting for it to be ready gave %v", err)
+		}
+		must(t, m.ForceReady(nodetest.Context(t)))
 	})
 }

@@ -4,12 +4,16 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -95,5 +99,54 @@ func TestAnUnknownOutcomeHasItsOwnCodeOverHTTP(t *testing.T) {
 		if answer.Code != http.StatusInternalServerError || !strings.Contains(body, `"unknown_outcome"`) || !strings.Contains(body, `"seq":2`) {
 			t.Errorf("the publish got %d %s", answer.Code, body)
 		}
+	})
+}
+
+func TestAProducerWaitsForTheFilesThatItCannotRead(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.Running(t, 1)[0]
+		m.MustPublish([]byte("one"))
+		must(t, m.Close())
+		files, err := filepath.Glob(filepath.Join(m.Config.DataDir, datadir.StoreDir, "0*"))
+		must(t, err)
+		for _, path := range files { // a folder in a file's place makes each read fail
+			must(t, errors.Join(os.Rename(path, path+".away"), os.MkdirAll(filepath.Join(path, "filler"), 0o700)))
+		}
+
+		m.Start()
+		awaitNote(t, m, "damaged_file", true)
+		for range 100 {
+			status, err := m.Status()
+			must(t, err)
+			if status.Ready {
+				t.Fatal("it is ready, and does not know its last number")
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+
+		for _, path := range files {
+			must(t, errors.Join(os.RemoveAll(path), os.Rename(path+".away", path)))
+		}
+		must(t, m.WaitReady(nodetest.Context(t)))
+		if id := m.MustPublish([]byte("two")); id.Seq != 2 {
+			t.Errorf("it signed number %d", id.Seq)
+		}
+	})
+}
+
+func TestABlockThatTheDiskRefusesUsesNoneOfItsKeysRate(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		net, ctx := nodetest.New(t, 1), nodetest.Context(t)
+		net.Network.Limits.BlockBytesPerSecond = 10_000
+		net.Write()
+		net.Members[0].Config.DiskLimit = 12 << 20
+		node := net.StartAll()[0]
+		if _, err := node.Publish(ctx, 1, make([]byte, 16<<20)); !errors.Is(err, larkcast.ErrDiskFull) {
+			t.Fatalf("a block that is larger than the disk gave %v", err)
+		}
+		_, err := node.Publish(ctx, 1, make([]byte, 2<<20))
+		nodetest.Must(t, err)
 	})
 }

@@ -56,6 +56,11 @@ func TestDoctoredRecordsOfApplicationsAreCaught(t *testing.T) {
 		{"window_missed", func(r *record) { r.Glimpses[0].Serials = []int{0} }},
 		{"post_refused", func(r *record) { r.Posts[0].Status = 429 }},
 		{"post_refused", func(r *record) { r.Posts[0].From, r.Posts[0].Status = 0, 400 }},
+		{"post_vanished", func(r *record) { r.SubnetPosts = []post{{Topic: unread, Status: 202}} }},
+		{"subscription_wrong", func(r *record) { r.Changes = []*change{{Topic: subnets[0], Subscribes: true, Done: true}} }},
+		{"subscription_wrong", func(r *record) {
+			r.Changes, r.Sights[1].Subnets = []*change{{Topic: subnets[0], Done: true}}, subnets[:1]
+		}},
 		{"message_invented", func(r *record) { r.Lives[3].Messages[0].Serial = -1 }},
 		{"message_invented", func(r *record) { r.Offered[0].Serial++ }},
 		{"message_unjudged", func(r *record) { delete(r.Rulings, ruling(3, accept, messageItem(7))) }},

@@ -58,12 +58,12 @@ func (v *verdict) readiness(r *record) {
 		given := bootstraps
 		if node == validator {
 			given = sentries
-		} else if r.Trusted != nil {
+		} else if r.Trusted != nil && began >= r.Current {
 			given = r.Trusted
 		}
 		for _, peer := range given {
 			parted := r.any(began, s.To, func(f *fault) bool {
-				return f.Kind == impaired && f.Nodes[0] == node || f.Kind == cut && slices.Contains(f.Nodes, node) != slices.Contains(f.Nodes, peer)
+				return (f.Kind == impaired || f.Kind == noUDP) && slices.Contains(f.Nodes, node) || f.Kind == cut && slices.Contains(f.Nodes, node) != slices.Contains(f.Nodes, peer)
 			})
 			if parted || !r.together(began, s.To, peer) {
 				continue
@@ -101,6 +101,32 @@ func (v *verdict) recovery(r *record) {
 			if !slices.ContainsFunc(confirmed, func(c confirmation) bool { return c.job.Key == key && c.Node == node && c.began() > r.Calm }) {
 				v.breach("stuck_key", "node %d confirmed no block of key %d after %v, and has the notes %v", node, key, r.Calm, last[node].Notes)
 			}
+		}
+	}
+}
+
+// transports checks that each node ends on TCP if it has no UDP, and otherwise on UDP.
+// One whose UDP has failed three times since its start may prefer TCP for ten minutes.
+func (v *verdict) transports(r *record) {
+	last := map[int]sight{}
+	for _, s := range r.Sights {
+		last[s.Node] = s
+	}
+	for _, l := range r.Lives {
+		if l.To != forever || l.Old {
+			continue
+		}
+		failures := 0
+		for _, f := range r.Faults {
+			failures += count(f.Kind == noUDP && f.To > l.From && slices.Contains(f.Nodes, l.Node))
+		}
+		switch s := last[l.Node]; {
+		case s.TCP == slices.Contains(r.WithoutUDP, l.Node):
+			v.counts["ended on TCP"] += count(s.TCP)
+		case s.TCP && failures >= 3:
+			v.counts["excused: prefers TCP"]++
+		default:
+			v.breach("transport_wrong", "node %d ended at %v with TCP %t, after %d failures of its UDP", l.Node, s.To, s.TCP, failures)
 		}
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// lasting are the errors that no sound request may get.
+var lasting = []int{http.StatusBadRequest, http.StatusForbidden, http.StatusGone, http.StatusRequestEntityTooLarge, http.StatusInternalServerError}
+
 // sizes returns the size of every body that was sent, by key and hash.
 func (r *record) sizes() map[block]int {
 	sizes := map[block]int{}
@@ -26,7 +29,7 @@ func (v *verdict) answers(r *record) {
 	sizes, makers := r.sizes(), map[block]*job{}
 	for _, j := range r.Jobs {
 		for _, t := range j.Tries {
-			if t.Status == http.StatusBadRequest || t.Status == http.StatusForbidden || t.Status == http.StatusGone || t.Status == http.StatusInternalServerError {
+			if slices.Contains(lasting, t.Status) {
 				v.breach("refused", "node %d answered a sound publish with %d %s at %v", t.Node, t.Status, t.Code, t.To)
 			}
 			if t.Status != http.StatusOK && t.Named.Seq == 0 {
@@ -61,6 +64,9 @@ func (v *verdict) answers(r *record) {
 func (v *verdict) copies(r *record) {
 	for _, c := range r.confirmations() {
 		v.counts["confirmed"]++
+		if c.job.Size > maxBlockBytes/2 {
+			v.counts["confirmed, wide"]++
+		}
 		if c.job.Style == replacement {
 			v.counts["replaced"]++
 		}
@@ -83,7 +89,7 @@ func (v *verdict) copies(r *record) {
 			v.breach("few_copies", "node %d confirmed %v at %v, which only %v can have held", c.Node, c.Named, c.To, holders)
 		}
 		listed := slices.DeleteFunc(holders, func(n int) bool { return !slices.Contains(r.Trusted, n) })
-		if r.Trusted != nil && len(listed) < confirmations {
+		if r.Trusted != nil && since >= r.Current && len(listed) < confirmations {
 			v.breach("few_trusted", "node %d confirmed %v at %v, which of the trusted nodes only %v can have held", c.Node, c.Named, c.To, listed)
 		}
 	}

@@ -92,6 +92,13 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"ready_early", func(r *record) { r.Sights[0].Heads[0], r.Sights[1].Heads[0] = 1, 1 }},
 		{"stuck_unready", func(r *record) { r.Sights[3].Ready = false }},
 		{"stuck_key", func(r *record) { r.Jobs[1].Tries[0].Status = 504 }},
+		{"transport_wrong", func(r *record) { r.Sights[3].TCP = true }},
+		{"transport_wrong", func(r *record) { r.WithoutUDP = withoutUDP }},
+		{"refused", func(r *record) { r.Casts[0].Status = 413 }},
+		{"votes_lost", func(r *record) {
+			r.Faults = append(r.Faults, &fault{paused, []int{1}, 4 * second, 4 * second, 7 * second, 7 * second})
+			r.Faults[0].Nodes, r.Lives[1].Votes, r.Lives[1].Counted = []int{2}, nil, 2
+		}},
 		{"vote_invented", func(r *record) { r.Lives[1].Votes[0].Serial = -1 }},
 		{"vote_invented", func(r *record) { r.Casts[0].Status, r.Casts[0].Accepted = 429, 1 }},
 		{"vote_repeated", func(r *record) { r.Lives[1].Votes[1] = r.Lives[1].Votes[0] }},

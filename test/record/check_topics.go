@@ -61,7 +61,7 @@ func (v *verdict) messages(r *record) {
 func (v *verdict) spread(r *record, l *life, posts map[int][]post, heard map[int]moment) {
 	for serial, all := range posts {
 		p := all[0]
-		if junkMessage(serial) || slices.Contains(subnets, p.Topic) || p.Status != http.StatusAccepted || p.From < l.Listening || l.To < p.To+reach {
+		if junkMessage(serial) || slices.Contains(subnets, p.Topic) || p.Topic == unread || p.Status != http.StatusAccepted || p.From < l.Listening || l.To < p.To+reach {
 			continue
 		}
 		_, got := heard[serial]

@@ -8,6 +8,7 @@ import (
 
 const (
 	voteWindow = 5 * time.Second        // how long a vote spreads
+	voteLife   = 20 * time.Second       // how long it can be fetched
 	voteSlot   = 132 * time.Millisecond // losses are counted by slot, and those of a node's first as from before its start
 )
 
@@ -22,6 +23,10 @@ func (v *verdict) votes(r *record) {
 				continue
 			}
 			isOwed := r.together(c.From-voteWindow, c.To+voteWindow, path(c.Node, l.Node)...)
+			if !isOwed && !l.Old && r.onlyPaused(l, c) {
+				isOwed = true
+				v.counts["casts owed after a pause"]++
+			}
 			for serial := c.First; serial < c.First+c.Accepted; serial++ {
 				if !l.reads(serial) {
 					continue
@@ -57,6 +62,17 @@ func (v *verdict) votes(r *record) {
 	v.voteReports(r, heard)
 }
 
+// onlyPaused reports whether one pause, which is always under 15 s, is all that stood between a cast and a reader while the votes could be fetched.
+func (r *record) onlyPaused(l *life, c cast) bool {
+	from, to := c.From-voteWindow, c.To+voteLife
+	i := slices.IndexFunc(r.Faults, func(f *fault) bool { return f.Kind == paused && f.Nodes[0] == l.Node && f.From <= to && f.To >= from })
+	if i < 0 || l.Node == c.Node || l.To < to || c.From < r.Current {
+		return false
+	}
+	others := record{Faults: slices.Delete(slices.Clone(r.Faults), i, i+1)}
+	return others.together(from, to, path(c.Node, l.Node)...)
+}
+
 func count(yes bool) int {
 	if yes {
 		return 1
@@ -77,6 +93,9 @@ func (v *verdict) voteStreams(r *record) map[int][]*life {
 	casts := map[int]cast{}
 	for _, c := range r.Casts {
 		v.counts["casts refused with 429"] += count(c.Status == http.StatusTooManyRequests)
+		if slices.Contains(lasting, c.Status) {
+			v.breach("refused", "node %d answered a sound cast with %d at %v", c.Node, c.Status, c.To)
+		}
 		unknown := c.Status == 0 || c.Status == http.StatusServiceUnavailable && c.Accepted == 0 && r.suffered(c.Node, down, c.From, c.To)
 		for i := range max(c.Accepted, c.Count*count(unknown)) {
 			casts[c.First+i] = c

@@ -25,18 +25,22 @@ type position struct {
 // message has the fields of all the answers and events that clients read.
 type message struct {
 	position
-	Code, Cursor, ID, Label, Voter, From      string
-	First, Last, Next, Earlier, Lost, Refused uint64
-	Size, Accepted, Count                     int
-	Hashes, Siblings, Providers               []string
-	Data, Signed, Signature                   []byte
-	Possible, Ready, Late, Exact              bool
-	Time, To                                  time.Time
-	ReceivedAt                                time.Time `json:"received_at"`
-	Heads                                     []position
-	Notes                                     []struct{ Code string }
-	Drops, Events                             map[string]int
-	Traffic                                   struct {
+	Code, Cursor, ID, Label, Voter, From, Transport string
+	First, Last, Next, Earlier, Lost, Refused       uint64
+	Size, Accepted, Count                           int
+	Hashes, Siblings, Providers                     []string
+	Data, Signed, Signature                         []byte
+	Possible, Ready, Late, Exact                    bool
+	Time, To                                        time.Time
+	ReceivedAt                                      time.Time `json:"received_at"`
+	Heads                                           []position
+	Notes                                           []struct{ Code string }
+	Topics                                          []struct {
+		Name       string
+		Subscribed bool
+	}
+	Drops, Events map[string]int
+	Traffic       struct {
 		Up   float64 `json:"up_mbit"`
 		Down float64 `json:"down_mbit"`
 	}

@@ -73,18 +73,6 @@ func drawSide(rng *rand.Rand) []int {
 	return slices.Compact(side)
 }
 
-// upgrade moves one node after another to the new command. With an odd seed two relays stay behind.
-func (w *world) upgrade(ctx context.Context, gap time.Duration) {
-	for _, i := range w.rng.Perm(nodeCount) {
-		if n := w.nodes[i]; n.old.Load() && (w.rec.Seed%2 == 0 || i != 2 && i != 4) {
-			pause(ctx, gap)
-			n.busy.Lock()
-			n.restart(syscall.SIGTERM, func() { n.old.Store(false) })
-			n.busy.Unlock()
-		}
-	}
-}
-
 // restart is for the fault that holds the node.
 func (n *node) restart(s syscall.Signal, meanwhile func()) {
 	n.w.inflict(down, []int{n.index}, func() { n.stop(s) }, meanwhile, n.start)
@@ -101,7 +89,7 @@ func (n *node) hit(ctx context.Context, rng *rand.Rand) {
 	}
 	switch rng.IntN(kinds) {
 	case 5, 6:
-		n.w.drop(impaired, []int{n.index}, datagramsOf([]int{n.index}), func() { pause(ctx, upTo(rng, 25*time.Second)) })
+		n.w.drop(noUDP, []int{n.index}, datagramsOf([]int{n.index}), func() { pause(ctx, upTo(rng, 25*time.Second)) })
 	case 0:
 		n.w.inflict(paused, []int{n.index}, func() { n.signal(syscall.SIGSTOP) }, linger, func() { n.signal(syscall.SIGCONT) })
 	case 1:

@@ -29,6 +29,7 @@ var (
 	appsFlag      = flag.Bool("apps", true, "add judges, a failing signer, topics, requests to peers and a surge of publishes")
 	trustedFlag   = flag.Bool("trusted", false, "list five nodes as trusted, in place of the bootstrap line")
 	firewallsFlag = flag.Bool("firewalls", false, "leave two nodes without UDP, and block that of others now and then")
+	wideFlag      = flag.Bool("wide", false, "add blocks of 16 to 32 MiB, and sign all with header version 3")
 	outFlag       = flag.String("out", os.TempDir(), "where the folders of failing runs are kept")
 	checkFlag     = flag.String("check", "", "check this record.json again, and run nothing")
 	insideFlag    = flag.String("inside", "", "internal: the run's folder, once in the namespaces")
@@ -47,7 +48,7 @@ func main() {
 	switch {
 	case *checkFlag != "":
 		os.Exit(judge(*checkFlag))
-	case *binaryFlag == "" || *countFlag < 1 || *parallelFlag < 1 || flag.NArg() > 0 || (*trustedFlag || *firewallsFlag) && *oldFlag != "":
+	case *binaryFlag == "" || *countFlag < 1 || *parallelFlag < 1 || flag.NArg() > 0:
 		flag.Usage()
 		os.Exit(couldNotRun)
 	case *insideFlag != "":

@@ -14,6 +14,7 @@ const (
 	keyCount      = 4
 	confirmations = 2
 	validator     = 11
+	validatorsKey = 2
 )
 
 // The parts that nodes play.
@@ -47,7 +48,6 @@ func system(input string, words ...string) string {
 // build gives each node an address on the namespace's loopback, a key and its flags, and writes the network file.
 func (w *world) build() {
 	system("", "ip", "link", "set", "lo", "up")
-	networkFile := filepath.Join(w.dir, "network.toml")
 	for i := range nodeCount {
 		system("", "ip", "addr", "add", address(i)+"/32", "dev", "lo")
 		n := newNode(w, i)
@@ -57,15 +57,15 @@ func (w *world) build() {
 			system("", "cp", "-a", filepath.Join(w.nodes[twins[0]].dir, "node.key"), n.dir)
 		}
 		n.key = system("", n.binary(), "init", "--data", n.dir)
-		n.flags = []string{"--data", n.dir, "--network", networkFile, "--listen", endpoint(i), "--no-port-mapping"}
+		n.flags = []string{"--data", n.dir, "--network", w.networkFile(), "--listen", endpoint(i), "--no-port-mapping"}
 		n.newFlags = []string{"--pool-mb", fmt.Sprint(poolSizes[i])}
 		if *appsFlag {
 			n.newFlags = append(n.newFlags, n.serveApplication()...)
 		}
 		w.nodes[i] = n
 	}
-	if *firewallsFlag {
-		system(dropping("table ip firewalls", datagramsOf(withoutUDP)), "nft", "-f", "-")
+	if *oldFlag == "" {
+		w.raiseFirewalls()
 	}
 	for key, nodes := range publishers {
 		w.keys[key] = w.nodes[nodes[0]].key
@@ -82,17 +82,36 @@ func (w *world) build() {
 		w.nodes[i].flags = append(w.nodes[i].flags, "--private-peers", w.nodes[validator].key)
 		w.nodes[validator].flags = append(w.nodes[validator].flags, "--sentries", endpoint(i))
 	}
+	w.writeNetwork(*oldFlag == "")
+}
+
+func (w *world) networkFile() string { return filepath.Join(w.dir, "network.toml") }
+
+// writeNetwork replaces the network file. The earlier release refuses one that is current.
+func (w *world) writeNetwork(current bool) {
 	text := fmt.Sprintf("name = \"record\"\nconfirmations = %d\nproducers = %s\nvoters = %s\n", confirmations,
 		encode(w.keys), encode(append(each(voters, func(i int) string { return w.nodes[i].key }), w.keys[0])))
-	if *oldFlag == "" {
+	if current {
 		text += fmt.Sprintf("max_vote_bytes = %d\n", maxVoteBytes)
 	}
-	if w.rec.Trusted != nil {
+	if current && *wideFlag {
+		text += fmt.Sprintf("header_version = 3\nmax_block_bytes = %d\n", maxBlockBytes)
+	}
+	if current && *trustedFlag {
 		text += fmt.Sprintf("trusted = %s\n", encode(each(trusted, func(i int) string { return w.nodes[i].key + "@" + endpoint(i) })))
 	} else {
 		text += fmt.Sprintf("bootstrap = %s\n", encode(each(bootstraps, endpoint)))
 	}
-	must(os.WriteFile(networkFile, []byte(text), 0o600))
+	must(os.WriteFile(w.networkFile()+".new", []byte(text), 0o600))
+	must(os.Rename(w.networkFile()+".new", w.networkFile()))
+}
+
+// raiseFirewalls takes UDP from two nodes for good, with -firewalls.
+func (w *world) raiseFirewalls() {
+	if *firewallsFlag {
+		system(dropping("table ip firewalls", datagramsOf(withoutUDP)), "nft", "-f", "-")
+		w.edit(func(r *record) { r.WithoutUDP = withoutUDP })
+	}
 }
 
 func each(nodes []int, text func(int) string) (texts []string) {

@@ -106,6 +106,12 @@ func (n *node) watch(alive context.Context, l *life) {
 		for _, head := range got.Heads {
 			s.Heads[slices.Index(n.w.keys[:], head.Producer)] = head.Seq
 		}
+		s.TCP = got.Transport == "tcp"
+		for _, topic := range got.Topics {
+			if topic.Subscribed && slices.Contains(subnets, topic.Name) {
+				s.Subnets = append(s.Subnets, topic.Name)
+			}
+		}
 		for _, note := range got.Notes {
 			s.Notes = append(s.Notes, note.Code)
 		}

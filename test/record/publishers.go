@@ -33,6 +33,21 @@ type publisher struct {
 	last   []byte        // the last body that was confirmed
 
 	headStart bool // its blocks are large, and have spans or are streamed
+	wide      bool // its blocks have over half of maxBlockBytes
+}
+
+const maxBlockBytes = 32 << 20
+
+// timeFor is how much longer a client waits for a large body.
+func timeFor(size int) time.Duration { return time.Duration(size>>22) * time.Second }
+
+// publishWide sends a wide block of any key about every 8 s, once the network allows them.
+func (w *world) publishWide(ctx context.Context, rng *rand.Rand) {
+	for pause(ctx, upTo(rng, 16*time.Second)) {
+		if p := (publisher{w: w, key: rng.IntN(keyCount), rng: rng, wide: true}); w.current.Load() {
+			p.work(pick(rng, numbered, withID), pick(rng, publishers[p.key]...))
+		}
+	}
 }
 
 func (p *publisher) run(ctx context.Context, gap time.Duration) {
@@ -53,7 +68,9 @@ func (p *publisher) run(ctx context.Context, gap time.Duration) {
 // newBody is mostly small, and one time in 40 as large as 1.5 MB.
 func (p *publisher) newBody() []byte {
 	size := 16 + int(math.Pow(100_000, p.rng.Float64()))
-	if p.rng.IntN(40) == 0 {
+	if p.wide {
+		size = maxBlockBytes - pick(p.rng, 0, p.rng.IntN(maxBlockBytes/2))
+	} else if p.rng.IntN(40) == 0 {
 		size = 300_000 + p.rng.IntN(1_200_000)
 	} else if p.headStart {
 		size += p.rng.IntN(700_000)
@@ -88,6 +105,9 @@ func (p *publisher) persist(j *job, at int, d draft, seq uint64) (got answer) {
 	j.Key, j.Hash, j.Size, j.Form = p.key, digest(d.body), len(d.body), d.form
 	p.w.edit(func(r *record) { r.Jobs = append(r.Jobs, j) })
 	query := url.Values{"producer": {p.w.keys[p.key]}, "label": {j.Hash[:8]}, "wait": {pick(p.rng, "30ms", "300ms", "1s")}}
+	if p.wide {
+		query.Set("wait", timeFor(len(d.body)).String())
+	}
 	switch j.Style {
 	case withID:
 		query.Set("request", fmt.Sprint(p.rng.Uint64()))
@@ -130,7 +150,7 @@ func (p *publisher) send(j *job, at int, d draft, seq uint64, query url.Values, 
 		query.Del("retry")
 	}
 	t := try{Node: at, Asked: seq, From: p.w.now()}
-	got := p.post(p.w.nodes[at], "/v1/blocks?"+query.Encode(), d, patience)
+	got := p.post(p.w.nodes[at], "/v1/blocks?"+query.Encode(), d, patience+timeFor(len(d.body)))
 	t.To, t.Status, t.Code, t.Siblings = p.w.now(), got.status, got.Code, got.Siblings
 	if got.Hash != "" {
 		t.Named = block{slices.Index(p.w.keys[:], got.Producer), got.Seq, got.Hash}

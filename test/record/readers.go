@@ -103,7 +103,7 @@ func (a *rover) visit(n *node) {
 			n.w.note(a.reader, e)
 			continue
 		}
-		body := n.fetch(2*time.Second, e.block)
+		body := n.fetch(2*time.Second+timeFor(e.Size), e.block)
 		if body.status != http.StatusOK {
 			e.Name, e.Got = "refused", body.String()
 			n.w.note(a.reader, e)

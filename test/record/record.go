@@ -23,8 +23,10 @@ type record struct {
 	Reads  []*reader
 	Casts  []cast
 
-	Trusted   []int // the nodes that the network file lists as such
-	Abandoned []try // streams that broke off on purpose
+	Current    moment // since when every node has had the network file with today's settings
+	Trusted    []int  // the nodes that this file lists as such
+	WithoutUDP []int  // the nodes that end behind a firewall
+	Abandoned  []try  // streams that broke off on purpose
 
 	applications
 }
@@ -36,6 +38,7 @@ const (
 	paused   faultKind = "paused"
 	cut      faultKind = "cut"      // its nodes reach each other and nobody else
 	impaired faultKind = "impaired" // some of its packets are lost
+	noUDP    faultKind = "firewalled"
 	diskLost faultKind = "disk lost"
 	noJudge  faultKind = "no judge"
 )
@@ -72,6 +75,8 @@ type sight struct {
 	Heads    [keyCount]uint64
 	Up, Down float64  // the node's idea of its link, in Mbit/s, for tracing a breach
 	Notes    []string `json:",omitempty"`
+	TCP      bool     `json:",omitempty"` // is its transport
+	Subnets  []string `json:",omitempty"` // that it subscribes to
 }
 
 // block names one version of a number.

@@ -12,6 +12,7 @@ type applications struct {
 	Offered     []heardMessage    // the messages that judges were asked about
 	Posts       []post
 	SubnetPosts []post
+	Changes     []*change
 	Stays       []*stay
 	Requests    []request
 	Served      []served

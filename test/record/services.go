@@ -53,14 +53,15 @@ func (n *node) request(ctx context.Context, rng *rand.Rand) {
 		if slices.Contains(keepers, peer.index) && rng.IntN(2) == 0 {
 			w.edit(func(r *record) {
 				if all := r.confirmations(); len(all) > 0 {
-					q.Manner, q.Block = archived, pick(rng, all...).Named
+					c := pick(rng, all...)
+					q.Manner, q.Block, size = archived, c.Named, c.job.Size
 					name, q.Want = "larkcast.archive", q.Block.Hash
 					body = encode(position{Producer: w.keys[q.Block.Key], Seq: q.Block.Seq, Hash: q.Block.Hash})
 				}
 			})
 		}
 		q.From = w.now()
-		got := n.call(6*time.Second, http.MethodPost, "/v1/peers/"+peer.key+"/services/"+name+"?wait=5s", body)
+		got := n.call(6*time.Second+timeFor(size), http.MethodPost, "/v1/peers/"+peer.key+"/services/"+name+"?wait=5s", body)
 		q.To, q.Status, q.Code, q.Got = w.now(), got.status, got.Code, digest(got.body)
 		w.edit(func(r *record) { r.Requests = append(r.Requests, q) })
 	}

@@ -83,6 +83,9 @@ func (w *world) runApplications(loaded context.Context, clients *sync.WaitGroup)
 			run(longer, n.roam)
 		}
 	}
+	for _, i := range []int{0, validator} {
+		run(loaded, w.nodes[i].postUnread)
+	}
 }
 
 // stumbles reports whether an application fails this call, as it does one time in n while the faults last.

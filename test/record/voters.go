@@ -16,7 +16,7 @@ import (
 
 const (
 	maxVoteBytes = 32 << 10
-	// One vote in largeEvery is large, unless an earlier release takes part.
+	// One vote in largeEvery is large, once the network allows that.
 	largeEvery = 17
 	groupCount = 4
 )
@@ -25,10 +25,10 @@ const (
 var groupsRead = map[int][]int{2: {0}, 7: {1, 3}, 8: {2}}
 
 // voteData is the bytes of a voter's vote, which a reader can check by themselves: its group, and mostly up to about 300 more.
-func voteData(voter string, serial int) []byte {
-	word := fmt.Appendf(nil, "%d %.8s ", serial, voter)
+func voteData(voter string, serial int, large bool) []byte {
+	word := fmt.Appendf(nil, "%d %.8s %.1s ", serial, voter, fmt.Sprint(large))
 	size := len(word) * (1 + serial%20)
-	if serial%largeEvery == 0 && *oldFlag == "" {
+	if large {
 		size = maxVoteBytes>>(serial/largeEvery%5) - 1
 	}
 	return append([]byte{byte(serial % groupCount)}, bytes.Repeat(word, size/len(word)+1)[:size]...)
@@ -51,7 +51,7 @@ func (n *node) groupsQuery() (query string) {
 
 // serialOf returns a vote's serial number, or -1 if nobody cast those bytes with that key.
 func serialOf(vote message) (serial int) {
-	if _, err := fmt.Sscan(string(vote.Data[min(1, len(vote.Data)):min(32, len(vote.Data))]), &serial); err != nil || serial < 0 || !bytes.Equal(vote.Data, voteData(vote.Voter, serial)) {
+	if _, err := fmt.Sscan(string(vote.Data[min(1, len(vote.Data)):min(32, len(vote.Data))]), &serial); err != nil || serial < 0 || !bytes.Equal(vote.Data, voteData(vote.Voter, serial, len(vote.Data) > 1024)) {
 		return -1
 	}
 	return serial
@@ -90,7 +90,7 @@ func (n *node) cast(c cast) {
 	}
 	var votes [][]byte
 	for i := range c.Count {
-		votes = append(votes, voteData(voter, c.First+i))
+		votes = append(votes, voteData(voter, c.First+i, (c.First+i)%largeEvery == 0 && n.w.current.Load()))
 	}
 	c.From = n.w.now()
 	got := n.call(3*time.Second, http.MethodPost, "/v1/votes/batch?"+query.Encode(), encode(map[string]any{"votes": votes}))

@@ -28,6 +28,7 @@ type world struct {
 	serial atomic.Int64 // the number of votes, messages and requests
 
 	shaking atomic.Bool // faults come and go
+	current atomic.Bool // every node has the network file with today's settings
 	proofs  sync.Map    // the votes' signatures that have been verified
 
 	mu  sync.Mutex
@@ -96,6 +97,9 @@ func play(dir string, seed uint64) []byte {
 	if *trustedFlag {
 		w.rec.Trusted = trusted
 	}
+	if w.current.Store(*oldFlag == ""); *oldFlag != "" {
+		w.rec.Current = forever
+	}
 	w.build()
 	for _, n := range w.nodes {
 		w.inflict(down, []int{n.index}, func() {}, func() {}, n.start)
@@ -124,8 +128,14 @@ func play(dir string, seed uint64) []byte {
 	if *appsFlag {
 		w.runApplications(loaded, &clients)
 	}
+	if *wideFlag {
+		clients.Go(func() { w.publishWide(loaded, rand.New(rand.NewPCG(seed, 2+keyCount))) })
+	}
 
-	w.shake(*faultsFlag)
+	if w.shake(*faultsFlag); adopts() {
+		w.adopt()
+		w.shake(*faultsFlag)
+	}
 	w.edit(func(r *record) { r.Calm = w.now() })
 	w.await(w.allReady)
 	time.Sleep(reach)
@@ -142,6 +152,10 @@ func play(dir string, seed uint64) []byte {
 		})
 	}
 	clients.Wait()
+	if *wideFlag {
+		p := &publisher{w: w, key: validatorsKey, rng: w.fork(), wide: true}
+		w.await(func() bool { return p.work(withID, validator).status == http.StatusOK })
+	}
 	<-counted
 	w.await(func() bool {
 		v := newVerdict()

@@ -93,7 +93,7 @@ func (n *Node) Providers(ctx context.Context, service string) (keys []Key, err e
 	search, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(n.life, cancel)()
-	keys, err = n.findProviders(search, service, func([]Key) {})
+	keys, err = n.findProviders(search, service, nil)
 	return keys, cmp.Or(n.interrupted(ctx), err)
 }
 

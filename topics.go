@@ -153,6 +153,10 @@ func (n *Node) newTopics() *topics.Host {
 		Providers: func(ctx context.Context, service string) ([]Key, error) {
 			return n.findProviders(ctx, service, func(keys []Key) { n.topics.Lead(service, keys) })
 		},
+		Glance: func(service string) (asked bool) {
+			_ = n.driver.Do(func() { asked = n.core.Providers.Glance(service, func(keys []Key) { n.topics.Lead(service, keys) }) }) // a stopped node needs no links
+			return asked
+		},
 		BehindSentries: len(n.config.Sentries) > 0,
 		BehindNAT: func() (is bool) {
 			_ = n.driver.Do(func() { is = n.core.Overlay.Status().Reach == overlay.ReachNAT }) // the post of a stopped node fails anyway

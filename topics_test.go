@@ -211,6 +211,40 @@ func TestNodesThatReadTheMostTopicsShareTheirConnections(t *testing.T) {
 	})
 }
 
+// The twelve have links enough, so none of them looks for the newcomer, which has 255 searches to make first.
+func TestManyTopicsThatNobodyElseReadsHoldUpNoOther(t *testing.T) {
+	t.Parallel()
+	for _, earlier := range []time.Duration{0, 20 * time.Second} {
+		nodetest.Virtual(t, func(t *testing.T) {
+			all := nodetest.Running(t, 13)
+			for _, m := range all[1:] {
+				subscribe(t, m, larkcast.TopicConfig{})
+			}
+			time.Sleep(time.Minute)
+			for i := range larkcast.MaxTopics - 1 {
+				_, err := all[0].Subscribe(fmt.Sprint("t", i), larkcast.TopicConfig{})
+				nodetest.Must(t, err)
+			}
+			time.Sleep(earlier)
+			began := time.Now()
+			_, stream := subscribe(t, all[0], larkcast.TopicConfig{})
+			nodetest.Must(t, all[1].Post(t.Context(), "txs", []byte("first")))
+			wantMessages(t, stream, "first")
+			linked := time.Now()
+			_, err := all[0].Providers(t.Context(), "other")
+			nodetest.Must(t, err)
+			if linked.Sub(began) > 3*time.Second || time.Since(linked) > time.Second {
+				t.Errorf("the message took %v, and a search for a service %v", linked.Sub(began), time.Since(linked))
+			}
+			for _, m := range all {
+				if s, _ := m.Status(); s.Drops["provider_rate"] > 0 {
+					t.Errorf("a node has the drops %v", s.Drops)
+				}
+			}
+		})
+	}
+}
+
 // Each step is one of: a node subscribes, leaves, restarts, or posts. What is posted must reach all that then stay subscribed.
 func TestMessagesReachWhoeverSubscribesAmidRandomChanges(t *testing.T) {
 	t.Parallel()

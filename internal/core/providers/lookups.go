@@ -23,29 +23,36 @@ type errand struct {
 	found   func(holders []*peer.Peer)
 }
 
+// The lines of errands take turns, so that none starves another.
+const (
+	awaited  = iota // searches whose callers wait for their end
+	followed        // those whose callers take early answers
+	notices         // one for a service at most
+	lines
+)
+
 type lookups struct {
-	// Searches and notices go in turn, so that neither starves the other. A service has one notice at most.
-	searches, notices []errand
-	searched          bool // last
-	open              int
-	budget            env.Bucket
-	resting           bool
+	lines   [lines][]errand
+	turn    int // the line that went last
+	open    int
+	budget  env.Bucket
+	resting bool
 }
 
 // notify finds the holders that are to be told of a service. It replaces an earlier notice that still waits.
 func (d *Directory) notify(service uint64, tell func([]*peer.Peer)) {
-	l := &d.lookups
-	if i := slices.IndexFunc(l.notices, func(e errand) bool { return e.service == service }); i >= 0 {
-		l.notices[i].found = tell
+	line := &d.lookups.lines[notices]
+	if i := slices.IndexFunc(*line, func(e errand) bool { return e.service == service }); i >= 0 {
+		(*line)[i].found = tell
 		return
 	}
-	l.notices = append(l.notices, errand{service, tell})
+	*line = append(*line, errand{service, tell})
 	d.lookUp()
 }
 
 // lookUp begins the lookups whose turn has come.
 func (d *Directory) lookUp() {
-	for l := &d.lookups; len(l.searches)+len(l.notices) > 0 && l.open < maxLookups && !l.resting; {
+	for l := &d.lookups; len(l.lines[awaited])+len(l.lines[followed])+len(l.lines[notices]) > 0 && l.open < maxLookups && !l.resting; {
 		cost := lookupAsks / float64(max(lookupAsks, len(d.Overlay.Within(ident.Subtree{}))))
 		if l.resting = l.open > 0 && !d.Overlay.DialsToSpare() || !l.budget.Take(d.Env.Now(), cost, lookupRate, lookupBurst); l.resting {
 			d.Env.After(time.Second/lookupRate, func() {
@@ -54,10 +61,10 @@ func (d *Directory) lookUp() {
 			})
 			return
 		}
-		line := &l.notices
-		if l.searched = len(l.notices) == 0 || len(l.searches) > 0 && !l.searched; l.searched {
-			line = &l.searches
+		for l.turn = (l.turn + 1) % lines; len(l.lines[l.turn]) == 0; {
+			l.turn = (l.turn + 1) % lines
 		}
+		line := &l.lines[l.turn]
 		e := (*line)[0]
 		*line = slices.Delete(*line, 0, 1)
 		l.open++

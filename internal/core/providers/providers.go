@@ -54,6 +54,7 @@ type Directory struct {
 	searches int
 	lookups  lookups
 	requests peer.Slot[env.Bucket]
+	glances  peer.Slot[env.Bucket] // this node's own
 	answers  env.Bucket
 }
 

@@ -37,10 +37,11 @@ type search struct {
 
 // Find calls done once, later, unless it returns an error. Providers that said so themselves come first, and each part is in random order.
 func (d *Directory) Find(service string, done func([]ident.Key)) error {
-	return d.FindEarly(service, func([]ident.Key) {}, done)
+	return d.FindEarly(service, nil, done)
 }
 
 // FindEarly is Find for a caller that cannot wait for the silent. It also gives early what each answer names, as it comes.
+// Unless early is nil, its lookup stands in a line of its own, so that many such searches hold up no other.
 func (d *Directory) FindEarly(service string, early, done func([]ident.Key)) error {
 	if d.searches == maxSearches {
 		return ErrBusy
@@ -52,7 +53,11 @@ func (d *Directory) FindEarly(service string, early, done func([]ident.Key)) err
 	s.ask(d.Overlay.Private())
 	s.ask(sample(d.Env, contacts, askedContacts))
 	s.near = len(s.asked)
-	d.lookups.searches = append(d.lookups.searches, errand{s.service, func(found []*peer.Peer) {
+	line := &d.lookups.lines[awaited]
+	if early != nil {
+		line = &d.lookups.lines[followed]
+	}
+	*line = append(*line, errand{s.service, func(found []*peer.Peer) {
 		s.ask(found)
 		s.end()
 	}})
@@ -74,13 +79,14 @@ func (s *search) ask(peers []*peer.Peer) {
 		s.inquire(p, s.service, func(m *wire.Providers) {
 			if m.Self {
 				s.confirmed = append(s.confirmed, p.Key)
-				s.early([]ident.Key{p.Key})
 			} else {
 				s.denied = append(s.denied, p.Key)
 			}
 			if !s.Overlay.BehindSentries() { // which could dial none of them
 				s.named = append(s.named, m.Keys...)
-				s.early(m.Keys)
+			}
+			if s.early != nil {
+				s.early(s.leads(p, m))
 			}
 			s.end()
 		}, s.end)

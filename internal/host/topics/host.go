@@ -75,6 +75,8 @@ type Config struct {
 	// Listen returns a listener whose connections are of the type Conn.
 	Listen    func(service string) (net.Listener, error)
 	Providers func(ctx context.Context, service string) ([]ident.Key, error)
+	// Glance asks a few peers at once, whose answers go to Lead. It returns false if none could be asked.
+	Glance func(service string) bool
 	// Count must not block.
 	Count func(name env.Counter, n int)
 	// Accepted, if set, sees each message that is delivered. It must not block, or call the host.

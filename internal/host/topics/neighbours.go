@@ -189,9 +189,13 @@ func (t *Topic) dial(ctx context.Context, peer ident.Key, scout bool) bool {
 	return err == nil
 }
 
-// find searches for subscribers in the topic's turn, which comes sooner once a post waits.
-// A search that fails is made again, like one that finds nobody.
+// find searches for subscribers in the topic's turn, which comes sooner once a post waits. Among many topics that can
+// take minutes, so one that is short of links glances meanwhile. A search that fails is made again, like one that finds nobody.
 func (t *Topic) find() []ident.Key {
+	service := ServicePrefix + t.name
+	defer t.host.peers.gather(service)()
+	glance := time.NewTimer(firstSearchPause)
+	defer glance.Stop()
 	for {
 		places := t.host.searching
 		if t.hurried() {
@@ -200,9 +204,13 @@ func (t *Topic) find() []ident.Key {
 		select {
 		case places <- struct{}{}:
 			defer func() { <-places }()
-			defer t.host.peers.gather(ServicePrefix + t.name)()
-			keys, _ := t.Providers(t.life, ServicePrefix+t.name)
+			t.host.peers.gather(service) // afresh
+			keys, _ := t.Providers(t.life, service)
 			return keys
+		case <-glance.C:
+			if wantDialed-t.lacking() < leastDialed && !t.Glance(service) {
+				glance.Reset(lonelyPause)
+			}
 		case <-t.neighbours.lost:
 		case <-t.life.Done():
 			return nil

@@ -122,7 +122,7 @@ func (w *world) add() *node {
 		counts: map[env.Counter]int{}, came: map[ident.Hash]time.Time{},
 	}
 	n.Host = New(Config{
-		Self: n.key, Parallel: 4, Providers: n.providers,
+		Self: n.key, Parallel: 4, Providers: n.providers, Glance: func(string) bool { return true },
 		Dial: func(_ context.Context, peer ident.Key, _ string) (Conn, error) {
 			return w.all()[peer[0]].call(n.key, n.rate)
 		},

@@ -162,6 +162,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [batch-size](batch-size.md) | how many bytes share a sync |
 | [overload](overload.md) | a window clocked by receipts, refusing early, and why small blocks topped out |
 | [behind](behind.md) | why a node that is short of processors stays behind: one job a turn, and gaps in every stream |
+| [slow-syncs](slow-syncs.md) | from 13 to 21 MB a second where each sync takes 0.4 s |
 | [starved-sole-holder](starved-sole-holder.md) | why the only holder of a block sent a hundredth of its link while it was short of processors |
 | [publish-window](publish-window.md) | blocks that wait their turn, and making overload reach the caller |
 | [readers-take-turns](readers-take-turns.md) | keeping a thousand readers from starving their node |

@@ -72,7 +72,7 @@ The window is the recent rate of those arrivals, times the delay without a queue
 - **The base must not creep.** A minimum that expires rises with a standing queue, and BBR's remedy needs all producers to drain together. Here it rises only by a block that had at most one of its node's before it, and less what the network tells of its queue or lag.
   If that covers a share *s* of the real queue, the queue ends at 200 ms / *s*. With one lag taken off, the base still went from 90 to 460 ms. Three hold it.
 - **It allows for slow disks.** Drafts count from before their write, so the span has two of the producer's writes, and twice the base on long paths. A wait for a slow sync is no longer reported as a queue.
-  With 0.4 s for each sync on all four real nodes, that took the rate from 4 to 10 MB/s. **That misses 20.** A group takes three syncs, and two or three more for every new segment, so 32 MiB allow about 16.
+  With 0.4 s for each sync on all four real nodes, that took the rate from 4 to 10 MB/s. **That misses 20.** A group takes three syncs, and two or three more for every new segment, so 32 MiB allow about 16. [It was met later](slow-syncs.md).
 - **The middle is not enough, and that is open.** With a core for each of 16 nodes, what reached every node fell from 2,000 blocks a second to 29 and 290 in two runs of three, and some went unready. As many calls were accepted as before, so a few nodes had fallen behind.
   In an earlier run like it, sockets overflowed and small blocks were pulled. Being behind costs a node about half its rate: among eight simulated ones, one at half speed saved 55 blocks a second where the others saved 205. [It has two causes](behind.md).
   [A patch](alternatives/wait-for-the-slowest.patch) narrows the window to two blocks while most nodes lag and any contact is a span behind. It was not run on those 16 nodes. On three real ones it cost 4%.

@@ -281,4 +281,4 @@ func (b *Mover) Tick() {
 }
 
 // Unsaved returns the change that brings the store's record of the upload budget up to date, or nil.
-func (b *Mover) Unsaved() func() error { return b.server.UnsavedBalance() }
+func (b *Mover) Unsaved() func() error { return b.server.UnsavedBalance(b.Window.Write()) }

@@ -9,7 +9,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/faults"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -274,7 +273,6 @@ func TestANodeAtHalfTheSpeedOfTheRestKeepsUpWithSmallBlocks(t *testing.T) {
 }
 
 func TestANetworkOfDisksWithSlowSyncsCarriesTwentyMegabytesASecond(t *testing.T) {
-	knownbug.Expect(t, "the network carried")
 	t.Parallel()
 	l := newLoad(t, "overload", "nodes=4", "duration=20s", "drain=15s", "blocks.size=1500000", "blocks.interval=60ms", "blocks.producers=1")
 	l.Plan.Limits = network.DefaultLimits

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"errors"
 	"syscall"
 	"testing"
@@ -73,4 +74,25 @@ func TestNoBlockOfAGroupIsSavedBehindOneThatIsRefused(t *testing.T) {
 		wantEqual(t, "a block's success", err == nil, i == 0)
 	}
 	wantRanges(t, s, st.Alice, "[{1 1}]")
+}
+
+func TestAGroupIsNotDividedBetweenSegments(t *testing.T) {
+	const size, blocks = 1 << 20, 24
+	disk, at := memfs.New(), store.Position{Producer: st.Alice}
+	s := st.Open(t, disk)
+	var all []store.Item
+	for round := range 4 {
+		var group []store.Item
+		for i := range blocks {
+			group = append(group, st.Block(st.Alice, at.Seq+1, at.Hash, bytes.Repeat([]byte{byte(round), byte(i)}, size/2)))
+			at = st.After(group[i])
+		}
+		before := disk.Syncs()
+		st.Must(t, errors.Join(saveGroup(s, group)...))
+		if syncs := disk.Syncs() - before; round > 0 && syncs > 3 {
+			t.Errorf("group %d took %d syncs", round, syncs)
+		}
+		all = append(all, group...)
+	}
+	wantHeld(t, afterPowerLoss(t, disk, 0), all...)
 }

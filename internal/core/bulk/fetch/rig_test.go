@@ -98,7 +98,7 @@ func (n *node) startServer() {
 
 func (n *node) tick() {
 	n.server.Tick()
-	if save := n.server.UnsavedBalance(); save != nil {
+	if save := n.server.UnsavedBalance(0); save != nil {
 		storetest.Must(n.rig.t, save())
 	}
 }

@@ -1,5 +1,7 @@
 package serve
 
+import "time"
+
 // The budget outlives the process: a holder that has restarted must still be able to serve its store.
 //
 // The store records the balance less the grant that a start brings anyway, and the record is renewed before half
@@ -14,13 +16,21 @@ func startBalance(recorded, stored int64) float64 {
 	return float64(min(min(recorded, Copies*stored)+startGrant(stored), maxTokens))
 }
 
+// A record that is too low is safe, so raising it may take only 1/raiseShare of the disk's time.
+const raiseShare = 32
+
 // UnsavedBalance returns the change that brings the store's record of the budget up to date, or nil if it is near enough.
-func (s *Server) UnsavedBalance() func() error {
+// write is the least that a write takes on this disk.
+func (s *Server) UnsavedBalance(write time.Duration) func() error {
 	stored, recorded := s.Store.Stats().Bytes, s.Store.Balance()
 	margin := startGrant(stored)
 	balance := min(max(int64(s.budget.tokens[general])-margin, 0), Copies*stored)
 	if max(balance-recorded, recorded-balance) < margin/2 && (balance > 0 || recorded == 0) {
 		return nil
 	}
+	if balance > recorded && s.Env.Now() < s.nextRaise {
+		return nil
+	}
+	s.nextRaise = s.Env.Now() + raiseShare*write
 	return func() error { return s.Store.SetBalance(balance) }
 }

@@ -69,6 +69,8 @@ type Server struct {
 	served  map[block.Ref]served
 	// granted is when the Pulls came whose repeats are ignored.
 	granted map[pullID]env.Time
+	// nextRaise is from when the store's record of the budget may be raised again.
+	nextRaise env.Time
 }
 
 type pullID struct {

@@ -97,6 +97,9 @@ func (w *Window) Interval() time.Duration {
 // Wrote tells the least that a write takes on this node's disk, as its event loop sees it.
 func (w *Window) Wrote(least time.Duration) { w.inFlight.write = max(0, least-w.starved()) }
 
+// Write returns what Wrote has told, without the wait for processors.
+func (w *Window) Write() time.Duration { return w.inFlight.write }
+
 // Queued returns how much of a block's wait for this node is a queue. A slow sync makes it wait for a batch, and limits no rate.
 func (w *Window) Queued(wait time.Duration) time.Duration {
 	return max(0, wait-batchSyncs*w.inFlight.write)

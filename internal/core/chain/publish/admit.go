@@ -22,6 +22,8 @@ const (
 	// Drafts may queue for the network for surgeWait, so that a surge is taken whole. Once one has not fitted, a long queue is
 	// only delay, and standingWait keeps the window supplied. That lasts until no draft has been held for surgeWait.
 	surgeWait, standingWait = 6 * time.Second, 500 * time.Millisecond
+	// So many writes are added to that: a group gathers while the one before it is numbered and saved.
+	standingWrites = 3
 	// A draft may always wait behind fewDrafts others, however long each takes.
 	fewDrafts = 4
 	// A draft waits while earlier blocks need the uplink for over pushAhead, or a burst would make all its
@@ -41,7 +43,7 @@ func (ks *Keys) Admits(producer ident.Key, size int) error {
 	}
 	p, longest := ks.publisher(producer), surgeWait
 	if ks.overloaded = ks.overloaded && ks.holds(surgeWait); ks.overloaded {
-		longest = standingWait
+		longest = standingWait + standingWrites*ks.node.Bulk.Window.Write()
 	}
 	// One key's queue shuts out no other key.
 	full := len(p.drafts) > 0 && (ks.drafts >= maxDrafts || ks.bytes+size > maxDraftBytes)

@@ -100,7 +100,7 @@ func TestAPlaceHoldsAPositionForEachMember(t *testing.T) {
 func TestABatchIsChargedForItsVotesAndNotOnlyForItsBytes(t *testing.T) {
 	nodetest.Virtual(t, func(t *testing.T) {
 		_, begin := limited(t)
-		for range 3 { // These take half of the memory.
+		for range 2 { // These take two thirds of the memory.
 			_, _ = begin(post(larkcast.MaxBlockSize)).Write(make([]byte, 8<<20))
 		}
 		tiny := `{"votes":[` + strings.Repeat(`"AA==",`, 500_000) + `""]}`

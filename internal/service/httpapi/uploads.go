@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"context"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 )
@@ -16,6 +18,8 @@ const (
 	firstCharge = 64 << 10
 	// An upload that is still arriving after uploadTurn gives way to one that finds no room.
 	uploadTurn = 2 * time.Second
+	// Up to queuedUploads bodies that find no room wait for it in turn, for up to uploadWait. More add delay to a lasting overload.
+	queuedUploads, uploadWait = 6, 6 * time.Second
 	// StallLimit is how long a client may leave a request's body or its answer unmoved.
 	StallLimit = 20 * time.Second
 )
@@ -27,6 +31,14 @@ type uploads struct {
 	mu       sync.Mutex
 	taken    int64
 	arriving map[*upload]time.Time // since when
+	waiting  []*waiter             // in the order of their turns
+}
+
+// waiter is a body that waits for room. Smaller ones may pass it, but only into the room that it would leave free.
+type waiter struct {
+	size   int64
+	passed int64         // what those take
+	look   chan struct{} // there may be room
 }
 
 // upload is a request's body. Closing it gives its memory back.
@@ -37,8 +49,10 @@ type upload struct {
 	begun   bool
 	grows   bool // its charge follows what has been read
 	read    int64
-	size    int64 // guarded by the pool's mutex, like cut
-	cut     bool
+	// The pool's mutex guards the rest.
+	size   int64
+	cut    bool
+	passed *waiter // or nil
 }
 
 // limiting has e read a body of at most limit bytes, or refuses the request.
@@ -60,7 +74,7 @@ func (p *uploads) limiting(limit int64, e endpoint) endpoint {
 		}
 		size = min(size, maxCharge)
 		var err error = errNoRoom
-		if p.admit(u, size) {
+		if p.await(r.Context(), u, size) {
 			defer u.Close()
 			paced := *r
 			paced.Body = u
@@ -81,12 +95,62 @@ func (p *uploads) limiting(limit int64, e endpoint) endpoint {
 	}
 }
 
-// admit gives a body at most half of the free memory, so that large ones never shut out small ones.
+// admit gives a body that has had its turn more memory, if there is room now.
 func (p *uploads) admit(u *upload, size int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	return p.take(u, size, 0)
+}
+
+// await gives a new body its memory, in its turn. If it had to try again instead, others could be luckier every time.
+func (p *uploads) await(ctx context.Context, u *upload, size int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if taken := p.takeInTurn(u, size, nil); taken || len(p.waiting) >= queuedUploads {
+		return taken
+	}
+	ctx, cancel := context.WithTimeout(ctx, uploadWait)
+	defer cancel()
+	w := &waiter{size: size, look: make(chan struct{}, 1)}
+	p.waiting = append(p.waiting, w)
+	defer func() {
+		p.waiting = slices.DeleteFunc(p.waiting, func(other *waiter) bool { return other == w })
+		p.wake()
+	}()
+	for ctx.Err() == nil {
+		p.mu.Unlock()
+		select {
+		case <-w.look:
+		case <-time.After(uploadTurn / 4): // a slow one may have had its turn
+		case <-ctx.Done():
+		}
+		if p.mu.Lock(); p.takeInTurn(u, size, w) {
+			return true
+		}
+	}
+	return false
+}
+
+// takeInTurn is take for a body with a place w in the queue, or none.
+func (p *uploads) takeInTurn(u *upload, size int64, w *waiter) bool {
+	if len(p.waiting) == 0 {
+		return p.take(u, size, 0)
+	}
+	first := p.waiting[0]
+	if first == w {
+		return p.take(u, size, w.passed)
+	}
+	if 2*(first.passed+size) > first.size || !p.take(u, size, 0) {
+		return false
+	}
+	u.passed, first.passed = first, first.passed+size
+	return true
+}
+
+// take gives a body at most half of the free memory, so that large ones never shut out small ones. ignored bytes count as free.
+func (p *uploads) take(u *upload, size, ignored int64) bool {
 	now := time.Now()
-	fits := func() bool { return 2*size <= uploadMemory-p.taken }
+	fits := func() bool { return 2*size <= uploadMemory-p.taken+ignored }
 	for slow, began := range p.arriving {
 		if !fits() && now.Sub(began) > uploadTurn {
 			slow.cut = true
@@ -99,6 +163,15 @@ func (p *uploads) admit(u *upload, size int64) bool {
 	}
 	u.size, p.taken, p.arriving[u] = size, p.taken+size, now
 	return true
+}
+
+func (p *uploads) wake() {
+	for _, w := range p.waiting {
+		select {
+		case w.look <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // grow doubles the charge of a body that has outgrown it, and reports whether there was room.
@@ -124,8 +197,12 @@ func charge(r *http.Request, size int64) bool {
 }
 
 func (p *uploads) release(u *upload) {
-	p.taken, u.size = p.taken-u.size, 0
+	if u.passed != nil {
+		u.passed.passed -= u.size
+	}
+	p.taken, u.size, u.passed = p.taken-u.size, 0, nil
 	delete(p.arriving, u)
+	p.wake()
 }
 
 func (u *upload) Read(b []byte) (int, error) {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/larkcast/larkcast"
@@ -31,7 +32,8 @@ type Published struct {
 
 // parsePublish returns what a publish's query says.
 func (a api) parsePublish(query url.Values) (d larkcast.Draft, wait time.Duration, err error) {
-	d = larkcast.Draft{Producer: a.node.Key(), Label: query.Get("label"), RequestID: query.Get("request")}
+	// The index keeps each label, and must not keep the request's whole line with it.
+	d = larkcast.Draft{Producer: a.node.Key(), Label: strings.Clone(query.Get("label")), RequestID: query.Get("request")}
 	if len(d.Label) > larkcast.MaxLabelSize {
 		return d, 0, invalid("a label holds at most %d bytes", larkcast.MaxLabelSize)
 	}

@@ -15,6 +15,8 @@ const (
 	// slack is how much longer than on an idle network blocks should take, unless that time itself is more. More lets nodes work in larger batches, until they
 	// begin to repair what only waits. No block is held while none is half of it late.
 	slack = 200 * time.Millisecond
+	// starvedSlack takes its place while processors are short. The queue then stands in sockets, which drop at random once they are full.
+	starvedSlack = 50 * time.Millisecond
 	// blockCost is the bytes that take a node as long as a block does, whatever its size.
 	blockCost = 32 << 10
 	// leastBlocks may always be in flight, so that one is sent while the other is saved.
@@ -54,12 +56,17 @@ type pushed struct {
 }
 
 // span is the time in which all that is in flight should arrive. Drafts count from before their write, and come a group at a time.
-func (f *inFlight) span() time.Duration { return f.base + max(slack, f.base) + 2*f.write }
+func (f *inFlight) span(starved time.Duration) time.Duration {
+	if starved > 0 {
+		return f.base + max(starvedSlack, f.base) + 2*f.write
+	}
+	return f.base + max(slack, f.base) + 2*f.write
+}
 
 // patience is how long blocks are waited for while none arrives, or while later ones do. starved is how long a
 // block and its receipt wait for processors. Silence is then likely to be the load, and more blocks would make it last.
 func (f *inFlight) patience(starved time.Duration) time.Duration {
-	return max(leastSilence, 2*f.span()) + starvedPatience*starved
+	return max(leastSilence, 2*f.span(starved)) + starvedPatience*starved
 }
 
 // full reports whether as much is in flight as arrives in a span. Where no receipts come, as in a partition, it never is.
@@ -74,9 +81,9 @@ func (f *inFlight) full(now env.Time, next Load, starved time.Duration) bool {
 		return true
 	}
 	// It goes on limiting while it is in use. Otherwise all that waits would leave whenever the oldest block is young.
-	late := len(f.blocks) > 0 && now-f.blocks[0].at > (f.base+f.span())/2
+	late := len(f.blocks) > 0 && now-f.blocks[0].at > (f.base+f.span(starved))/2
 	heavy := starved > 0 || f.base > 0 && bytes >= least
-	if !heavy || !late && now >= f.limitsUntil || cost < f.fits(now)+leastBlocks*cost/blocks {
+	if !heavy || !late && now >= f.limitsUntil || cost < f.fits(now, f.span(starved))+leastBlocks*cost/blocks {
 		return false
 	}
 	f.limitsUntil = now + f.patience(starved)
@@ -84,9 +91,9 @@ func (f *inFlight) full(now env.Time, next Load, starved time.Duration) bool {
 }
 
 // fits returns what arrives in a span, at the recent rate. Receipts come in bunches, so that is measured over more than a block takes.
-func (f *inFlight) fits(now env.Time) int {
-	over := min(max(f.span(), 2*f.took), memory)
-	return int(float64(f.arrived.since(now-over)) * float64(f.span()) / float64(over))
+func (f *inFlight) fits(now env.Time, span time.Duration) int {
+	over := min(max(span, 2*f.took), memory)
+	return int(float64(f.arrived.since(now-over)) * float64(span) / float64(over))
 }
 
 func (f *inFlight) add(b *pushed) {

@@ -21,6 +21,8 @@ type path struct {
 	seq      uint64
 	freeAt   env.Time
 	mostWait time.Duration // in its queue
+	// minority, if set, returns when the first that is asked answers, for a block that the others have saved at some time.
+	minority func(bytes int, saved env.Time) env.Time
 }
 
 func newPath(rate float64, delay time.Duration) *path {
@@ -55,8 +57,12 @@ func (p *path) push(bytes int) {
 	p.Asked(h.Ref(), p.sample)
 	p.mostWait = max(p.mostWait, p.freeAt-now)
 	p.freeAt = max(p.freeAt, now) + uplink.Duration(bytes, p.rate)
-	for _, from := range p.sample[:p.answers] {
-		p.env.After(p.freeAt+p.delay-now, func() { p.Receipt(from, h.Ref()) })
+	for i, from := range p.sample[:p.answers] {
+		saved := p.freeAt
+		if i == 0 && p.minority != nil {
+			saved = p.minority(bytes, saved)
+		}
+		p.env.After(saved+p.delay-now, func() { p.Receipt(from, h.Ref()) })
 	}
 }
 

@@ -6,7 +6,10 @@
 // The node also polls for how long blocks queue on their way to others. That tells other producers' queues from distance, and
 // stands in for receipts where those are far apart: what was pushed within that delay is taken to be in the queue still.
 //
+// Where that has found the processors full, it also pauses now and then for nodes that are a little slower than most (laggards.go).
+//
 // Invariants:
+//   - A minority holds blocks back only while most of the network does too, and then for a third of the time at most.
 //   - The delay is one that most of the network has reported. Silence, of polls or of receipts, holds nothing back for long.
 //   - A producer that takes under half of an equal share is never held back by that delay.
 package window
@@ -54,6 +57,7 @@ type Window struct {
 	env    *env.Env
 	uplink uplink.Sender
 	poll   *env.Timer
+	resume *env.Timer // ends a pause
 	told   peer.Slot[report]
 	delay  time.Duration
 	modest int // bytes in memory's time: half of an equal share
@@ -61,6 +65,7 @@ type Window struct {
 	pushed, carried tally
 	latest          pushed // until its receipts are asked for
 	inFlight        inFlight
+	laggards        laggards
 }
 
 // Load is some blocks.
@@ -75,13 +80,30 @@ type report struct {
 // New returns an open window.
 func New(e *env.Env, sender uplink.Sender, lag *peer.NeighbourLag) *Window {
 	w := &Window{env: e, uplink: sender, lag: lag}
-	w.poll = e.NewTimer(w.review)
+	w.poll, w.resume = e.NewTimer(w.review), e.NewTimer(w.open)
 	return w
 }
 
 // Full reports whether a new block has to wait, behind some that are about to be pushed.
 func (w *Window) Full(next Load) bool {
-	return w.inFlight.full(w.env.Now(), next, w.starved()) || w.fillsQueue(next.Bytes)
+	return w.waitsForLaggard() || w.inFlight.full(w.env.Now(), next, w.starved()) || w.fillsQueue(next.Bytes)
+}
+
+// overloaded reports whether most of the network has lately held this node's blocks back, and processors are short.
+func (w *Window) overloaded() bool { return w.env.Now() < w.inFlight.limitsUntil && w.starved() > 0 }
+
+func (w *Window) waitsForLaggard() bool {
+	if !w.overloaded() {
+		w.laggards.forget()
+		return false
+	}
+	now := w.env.Now()
+	late := now - lateSpans*w.inFlight.span(w.starved())
+	if w.laggards.begin(now, w.env.Wall(), late) {
+		w.env.Count("pauses_for_laggards")
+		w.resume.Reset(w.laggards.pauseEnds - now)
+	}
+	return w.laggards.pauses(now, late)
 }
 
 // Interval returns the recent time from one of this node's blocks to the next.
@@ -128,13 +150,22 @@ func (w *Window) Pushed(h *block.Header, bytes int) {
 func (w *Window) Asked(ref block.Ref, sample []*peer.Peer) {
 	if b := w.latest; b.ref == ref && len(sample) > 1 { // one peer is never most of the network
 		b.silent, b.spare, w.latest = slices.Clone(sample), len(sample)/2, pushed{}
-		w.inFlight.add(&b)
+		if w.inFlight.add(&b); w.overloaded() {
+			w.laggards.asked(b.at, ref, sample)
+		}
 	}
 }
 
 // Receipt takes a peer's word that it has saved a block and its predecessors.
 func (w *Window) Receipt(from *peer.Peer, ref block.Ref) {
-	if w.inFlight.receipt(w.env.Now(), from, ref, w.delay, w.starved()) && w.Opened != nil {
+	w.laggards.receipt(from, ref)
+	if w.inFlight.receipt(w.env.Now(), from, ref, w.delay, w.starved()) || w.env.Now() < w.laggards.pauseEnds {
+		w.open()
+	}
+}
+
+func (w *Window) open() {
+	if w.Opened != nil {
 		w.Opened()
 	}
 }

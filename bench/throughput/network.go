@@ -125,11 +125,11 @@ func (n *node) newKey(binary string) error {
 	return n.key.UnmarshalText([]byte(strings.TrimSpace(string(key))))
 }
 
-// hideAllButTheRelay drops Hellos and dial-backs to the other nodes, as a NAT would, so that they relay nothing.
+// hideAllButTheRelay drops Hellos, dial-backs and TCP calls to the other nodes, as a NAT would, so that they relay nothing.
 func (n *network) hideAllButTheRelay() error {
 	nft := exec.Command("nft", "-f", "-")
 	nft.Stdin, nft.Stderr = strings.NewReader(fmt.Sprintf(`flush ruleset
-table ip hidden { chain in { type filter hook input priority 0; udp dport != %d @th,64,8 { 1, 7 } drop; }; }
+table ip hidden { chain in { type filter hook input priority 0; udp dport != %d @th,64,8 { 1, 7 } drop; tcp dport != %[1]d tcp flags & (syn | ack) == syn drop; }; }
 `, firstPort+relay)), os.Stderr
 	return nft.Run()
 }

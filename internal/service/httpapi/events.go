@@ -3,9 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"sync"
@@ -45,16 +43,23 @@ func (e *events) moveTo(w io.Writer) error {
 }
 
 // add appends an event. The name and the ID hold no line break.
-func (e *events) add(name, id string, data any) {
-	line, err := json.Marshal(data)
-	if err != nil {
-		panic(err) // the API's own types always encode
+func (e *events) add(name, id string, data any) { e.addText(name, id, encode(data)) }
+
+// addText is add for data that is encoded already, and may go on in further parts.
+func (e *events) addText(name, id string, data []byte, rest ...string) {
+	text := e.text()
+	write := func(parts ...string) {
+		for _, part := range parts {
+			text.WriteString(part)
+		}
 	}
-	fmt.Fprintf(e.text(), "event: %s\n", name)
-	if id != "" {
-		fmt.Fprintf(e.text(), "id: %s\n", id)
+	if write("event: ", name); id != "" {
+		write("\nid: ", id)
 	}
-	fmt.Fprintf(e.text(), "data: %s\n\n", line)
+	write("\ndata: ")
+	text.Write(data)
+	write(rest...)
+	write("\n\n")
 }
 
 // serveEvents streams what next gathers, until next fails or the client goes. A slow client holds

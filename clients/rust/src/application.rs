@@ -63,7 +63,7 @@ pub struct OfferedVote {
     pub data: Bytes,
 }
 
-/// What a judge sees of a topic's message. Anybody may have posted it.
+/// A topic's message. Anybody may have posted it.
 #[derive(Clone, Debug, Deserialize)]
 #[non_exhaustive]
 pub struct OfferedMessage {

@@ -28,8 +28,8 @@ pub enum Error {
     /// An argument cannot be sent.
     #[error("{0}")]
     Invalid(String),
-    /// What answered does not speak the API.
-    #[error("the answer is not that of a Larkcast node: {0}")]
+    /// What answered does not speak the API, or only an earlier release's.
+    #[error("this is no Larkcast node, or one that is older than this crate and needs an upgrade: {0}")]
     Malformed(String),
 }
 
@@ -117,6 +117,7 @@ pub enum Code {
     PeerBusy,
     PeerTimeout,
     Aborted,
+    NoSubscriber,
     /// A code of a later release.
     #[serde(other)]
     Other,

@@ -12,6 +12,7 @@ mod peers;
 mod position;
 mod proof;
 mod publish;
+mod topics;
 mod votes;
 
 pub use application::{Application, Header, OfferedMessage, OfferedVote, SecretKey, Verdict};
@@ -24,4 +25,5 @@ pub use members::{Members, Retired};
 pub use position::{Gap, Position, Positions};
 pub use proof::{InvalidProof, Proof, Vote};
 pub use publish::{Confirmed, Draft, Producer};
+pub use topics::{Messages, TopicEvent};
 pub use votes::{CastOptions, Cause, Count, Missed, VoteEvent, VoteOptions, Votes};

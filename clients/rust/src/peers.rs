@@ -1,10 +1,10 @@
-//! Requests to peers, posts on topics, and bans.
+//! Requests to peers, and bans.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use reqwest::Method;
-use serde::{Deserialize, de::IgnoredAny};
+use serde::Deserialize;
 
 use crate::{Client, Key, Result, client::millis};
 
@@ -24,12 +24,6 @@ impl Client {
     pub async fn ask(&self, peer: Key, service: &str, body: impl Into<Bytes>, wait: Duration) -> Result<Bytes> {
         let request = self.request(Method::POST, &["peers", &peer.to_string(), "services", service]);
         self.body(self.send(request.query(&[("wait", millis(wait))]).body(body.into()), wait).await?).await
-    }
-
-    /// Queues a message for a topic's subscribers. Equal bytes are one message, so it is safe to post again.
-    pub async fn post(&self, topic: &str, message: impl Into<Bytes>) -> Result<()> {
-        let request = self.request(Method::POST, &["topics", topic]).body(message.into());
-        self.call(request, Duration::ZERO).await.map(|IgnoredAny| ())
     }
 
     /// Ends the node's session with a peer, and refuses new ones for a time. Zero lifts the ban.

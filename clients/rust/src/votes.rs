@@ -62,10 +62,10 @@ pub struct Missed {
     pub cause: Cause,
 }
 
-/// How many votes were missed.
+/// How many votes or messages were missed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Count {
-    /// Just so many genuine votes.
+    /// Just so many.
     Exact(u64),
     /// An estimate, which a peer that lies can raise.
     About(u64),

@@ -444,6 +444,36 @@ async fn tcp_needs_the_token() {
 }
 
 #[tokio::test]
+async fn a_topic_is_read_through_a_restart_until_it_is_left() {
+    let network = Network::new();
+    let (mut poster, mut reader) = (network.node("a"), network.node("b"));
+    network.write(&[poster.key], "confirmations = 1");
+    start(&mut [&mut poster, &mut reader]).await;
+    assert_eq!(reader.client.messages("txs").await.unwrap_err().code(), Some(Code::NotFound));
+    assert_eq!(poster.client.post("txs", "early").await.unwrap_err().code(), Some(Code::NoSubscriber));
+
+    poster.client.subscribe("txs").await.unwrap();
+    reader.client.subscribe("txs").await.unwrap();
+    let mut messages = reader.client.messages("txs").await.unwrap();
+    let comes = async |text: &'static str, messages: &mut Messages| {
+        until(text, async || {
+            let _ = poster.client.post("txs", text).await; // delivery is best effort
+            let event = tokio::time::timeout(Duration::from_secs(1), messages.next()).await;
+            matches!(event, Ok(Ok(TopicEvent::Message(m))) if m.data == text && m.from == poster.key)
+        })
+        .await;
+    };
+    comes("one", &mut messages).await;
+    reader.kill();
+    reader.start(std::slice::from_ref(&poster.address)).await;
+    assert!(matches!(soon("the break", messages.next()).await, Ok(TopicEvent::Missed(Count::Unknown))));
+    comes("two", &mut messages).await;
+
+    reader.client.leave("txs").await.unwrap();
+    until("the end", async || messages.next().await.is_err_and(|cause| cause.code() == Some(Code::NotFound))).await;
+}
+
+#[tokio::test]
 async fn bad_input_gets_a_clear_error() {
     let (network, node) = alone("", &[]).await;
     let client = &node.client;

@@ -39,9 +39,9 @@ var (
 	ErrSigner = signer.ErrFailed
 	// ErrDiskFull means that the disk, or [Config.DiskLimit], has no room for the block.
 	ErrDiskFull = errors.New("no room on disk")
-	// ErrUnknownOutcome means that the disk failed during a change, and again when that was to be taken back.
-	// The change is not in force, but may be after a restart. Repeating the call settles it, once the disk works.
-	// For a publish, see [UnknownOutcomeError].
+	// ErrUnknownOutcome means that the disk failed during a change, which was not taken back.
+	// The change is not in force, unless it is a ban, and a restart may find either. Repeating the call settles it,
+	// once the disk works. For a publish, see [UnknownOutcomeError].
 	ErrUnknownOutcome = errors.New("the disk failed, and the change may or may not have been made")
 )
 

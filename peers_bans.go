@@ -1,7 +1,6 @@
 package larkcast
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
@@ -24,8 +23,8 @@ type Ban struct {
 // Ban ends the node's session with a peer, and refuses new ones for d. It replaces an earlier ban of that key, and
 // a d of 0 lifts it. Blocks and votes that the key signs still arrive through other peers.
 //
-// When it returns the ban is on disk, and outlives a restart. After an error the earlier bans are in force, and unless
-// it is [ErrUnknownOutcome], after a restart too.
+// When it returns the ban is on disk, and outlives a restart. If the disk fails, the error is [ErrUnknownOutcome]:
+// the change is in force all the same, but a restart may undo it.
 func (n *Node) Ban(peer Key, d time.Duration) error {
 	switch {
 	case d < 0 || d > MaxBanTime:
@@ -33,30 +32,32 @@ func (n *Node) Ban(peer Key, d time.Duration) error {
 	case peer == n.key:
 		return errorOf(ErrInvalid, "%s is this node's own key: name a peer", peer)
 	}
+	var fits bool
+	if err := n.driver.Do(func() { fits = n.core.Overlay.Ban(peer, d) }); err != nil {
+		return err
+	}
+	if !fits {
+		return errorOf(ErrBusy, "%d peers are banned already: lift a ban, or wait for one to end", MaxBans)
+	}
+	n.config.Logger.Info("the application set a ban", "peer", peer, "for", d)
+	return n.saveBans()
+}
+
+// saveBans writes the bans in force. Their ends are worked out anew each time, so that the file follows a clock that has been set.
+func (n *Node) saveBans() error {
 	n.banning.Lock()
 	defer n.banning.Unlock()
 	inForce, err := n.Bans()
 	if err != nil || n.life.Err() != nil {
 		return ErrClosed
 	}
-	// The ends are worked out anew each time, so that the file follows a clock that has been set.
 	ends, now := map[Key]time.Time{}, time.Now()
 	for _, b := range inForce {
 		ends[b.Key] = now.Add(time.Duration(b.SecondsLeft * float64(time.Second)))
 	}
-	if ends[peer] = now.Add(d); d == 0 {
-		delete(ends, peer)
-	}
-	if len(ends) > MaxBans {
-		return errorOf(ErrBusy, "%d peers are banned already: lift a ban, or wait for one to end", MaxBans)
-	}
 	if err := datadir.SaveBans(n.config.DataDir, ends); err != nil {
-		return translate(fmt.Errorf("saving the bans: %w", err))
+		return errorOf(ErrUnknownOutcome, "the change is in force, but a restart may undo it: repeat it once the disk works: %v", err)
 	}
-	if err := n.driver.Do(func() { n.core.Overlay.Ban(peer, d) }); err != nil {
-		return err
-	}
-	n.config.Logger.Info("the application set a ban", "peer", peer, "for", d)
 	return nil
 }
 

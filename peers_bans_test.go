@@ -132,14 +132,23 @@ func TestADamagedFileOfBansLosesOnlyThose(t *testing.T) {
 	})
 }
 
-func TestABanThatCannotBeSavedChangesNothing(t *testing.T) {
+func TestABanThatCannotBeSavedIsInForceAndSaysSo(t *testing.T) {
 	t.Parallel()
 	nodetest.Virtual(t, func(t *testing.T) {
 		node := nodetest.Running(t, 1)[0]
-		must(t, os.MkdirAll(filepath.Join(node.Config.DataDir, datadir.BansFile, "in the way"), 0o700))
-		err := node.Ban(larkcast.Key{1}, time.Hour)
-		if bans, _ := node.Bans(); err == nil || len(bans) != 0 {
-			t.Fatalf("the bans are %v: %v", bans, err)
+		path := filepath.Join(node.Config.DataDir, datadir.BansFile)
+		must(t, os.MkdirAll(filepath.Join(path, "in the way"), 0o700))
+		wantError(t, node.Ban(larkcast.Key{1}, time.Hour), larkcast.ErrUnknownOutcome)
+		if bans, _ := node.Bans(); len(bans) != 1 {
+			t.Fatalf("the bans are %v", bans)
+		}
+
+		must(t, os.RemoveAll(path))
+		must(t, node.Ban(larkcast.Key{2}, time.Hour))
+		must(t, node.Close())
+		node.Start()
+		if bans, _ := node.Bans(); len(bans) != 2 {
+			t.Fatalf("after the next ban and a restart they are %v", bans)
 		}
 	})
 }

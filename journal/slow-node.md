@@ -35,7 +35,7 @@ None was before its block was sent, or after its event.
 ## Bans
 
 The [first design](sidecar.md#bans-and-the-embedded-server) left it to the application to ban again after a restart. But a sidecar cannot do that before its node has sessions, and an operator's ban has no application behind it.
-The file is read before the first packet. It is written before a ban takes effect, so an error means no change, as for the members. The price is that a node with a full disk cannot ban.
+The file is read before the first packet. At first it was written before a ban took effect, so that an error meant no change, as for the members. A tester, another model, then got 507 and no ban on a full disk, which is when an operator may need one most. Now the ban takes effect first, and the error says that a restart may undo it.
 
 | one ban, real, one run on a shared machine | in memory | on disk |
 | --- | --- | --- |

@@ -22,13 +22,15 @@ func (a *agreeing) sealAndMute() (unmute func()) {
 	a.give(a.trusted, a.seal())
 	a.give(nil, network.Members{Producers: a.listed.Producers})
 	a.run(20 * time.Second)
-	for _, n := range a.trusted {
-		n.alter = func(wire.Message) wire.Message { return nil }
-	}
-	return func() {
-		for _, n := range a.trusted {
-			n.alter = nil
-		}
+	alterAll(a.trusted, sendNothing)
+	return func() { alterAll(a.trusted, nil) }
+}
+
+func sendNothing(wire.Message) wire.Message { return nil }
+
+func alterAll(nodes []*node, alter func(wire.Message) wire.Message) {
+	for _, n := range nodes {
+		n.alter = alter
 	}
 }
 
@@ -137,6 +139,40 @@ func (a *agreeing) quotesOf(n *node) (quotes []*wire.Quote) {
 	return quotes
 }
 
+// withdrawSeal seals the first key and opens it again. It returns the quotes of that seal, and the key's next block.
+func (a *agreeing) withdrawSeal() (old []*wire.Quote, next *block.Header) {
+	a.give(a.trusted, a.seal())
+	a.run(20 * time.Second)
+	if old = a.quotesOf(a.nodes[1]); len(old) != len(a.trusted) {
+		a.t.Fatalf("a node has %d quotes of the seal", len(old))
+	}
+	a.give(a.trusted, network.Members{Producers: a.listed.Producers})
+	a.run(time.Minute)
+	return old, a.nodes[0].publish(100)
+}
+
+// joinAmidQuotes starts the plain node on a new disk, while a thief keeps sending it quotes.
+func (a *agreeing) joinAmidQuotes(quotes []*wire.Quote) {
+	a.seed = a.nodes[1]
+	a.plain.restart(memfs.New())
+	for range 20 {
+		for _, q := range quotes {
+			a.plain.receive(a.thieves[1], q)
+		}
+		a.run(time.Second)
+	}
+}
+
+// withholdQuotes leaves the thief's as the only ones.
+func (a *agreeing) withholdQuotes() {
+	alterAll(a.nodes, func(m wire.Message) wire.Message {
+		if _, is := m.(*wire.Quote); is {
+			return nil
+		}
+		return m
+	})
+}
+
 func TestQuotesSealNoKeyAgainstTheTrustedNodes(t *testing.T) {
 	t.Parallel()
 	forge := func(quotes []*wire.Quote) (forged []*wire.Quote) {
@@ -148,43 +184,91 @@ func TestQuotesSealNoKeyAgainstTheTrustedNodes(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		shown func([]*wire.Quote) []*wire.Quote
-		down  int  // trusted nodes, at the start
-		waits bool // until they are back
+		down  int // trusted nodes, at the start
 	}{
-		"forged ones":             {forge, 5, false},
-		"those of two":            {func(all []*wire.Quote) []*wire.Quote { return all[:2] }, 5, false},
-		"old ones, beside three":  {slices.Clone[[]*wire.Quote], 2, false},
-		"old ones, with all down": {slices.Clone[[]*wire.Quote], 5, true},
+		"forged ones":            {forge, 5},
+		"those of two":           {func(all []*wire.Quote) []*wire.Quote { return all[:2] }, 5},
+		"old ones, beside three": {slices.Clone[[]*wire.Quote], 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := newAgreeing(t)
-			a.give(a.trusted, a.seal())
-			a.run(20 * time.Second)
-			old := a.quotesOf(a.nodes[1])
-			a.give(a.trusted, network.Members{Producers: a.listed.Producers})
-			if a.run(time.Minute); len(old) != len(a.trusted) || len(a.quotesOf(a.nodes[1])) > 0 {
-				t.Fatalf("a node had %d quotes of the seal, or keeps some though it is withdrawn", len(old))
+			old, next := a.withdrawSeal()
+			a.withholdQuotes()
+			alterAll(a.trusted[:c.down], sendNothing)
+			if a.joinAmidQuotes(c.shown(old)); !a.plain.holds(next) {
+				t.Error("it lacks the key's next block")
 			}
-			next := a.nodes[0].publish(100)
-			for _, n := range a.trusted[:c.down] {
-				n.alter = func(wire.Message) wire.Message { return nil }
-			}
-			a.seed = a.nodes[1]
-			a.plain.restart(memfs.New())
-			for range 20 {
-				for _, q := range c.shown(old) {
-					a.plain.receive(a.thieves[1], q)
-				}
-				a.run(time.Second)
-			}
-			if a.plain.holds(next) == c.waits {
-				t.Errorf("it has the key's next block: %v", !c.waits)
-			}
-			for _, n := range a.trusted {
-				n.alter = nil
-			}
-			a.until(2*time.Minute, "it has that block once they are back", func() bool { return a.plain.holds(next) })
 		})
+	}
+}
+
+func TestOnePeerCannotBringBackAWithdrawnSeal(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		down                    int
+		restartTrusted, restart bool // before the silence, and the others during it
+	}{
+		"all are silent":      {down: 5},
+		"three are silent":    {down: 3},
+		"they have restarted": {down: 5, restartTrusted: true},
+		"the peers restart":   {down: 5, restart: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newAgreeing(t)
+			old, next := a.withdrawSeal()
+			restartInTurn := func(nodes []*node) {
+				for _, n := range nodes {
+					n.restart(nil)
+					a.run(20 * time.Second)
+				}
+			}
+			others := slices.Concat(a.nodes[:2], a.nodes[7:])
+			if c.restartTrusted {
+				restartInTurn(slices.Concat(a.trusted, others))
+			}
+			if alterAll(a.trusted[:c.down], sendNothing); c.restart {
+				restartInTurn(others)
+			}
+			if a.joinAmidQuotes(old); !a.plain.holds(next) {
+				t.Error("it lacks the key's next block")
+			}
+		})
+	}
+}
+
+func TestAThiefCannotHideASealBehindEarlierQuotes(t *testing.T) {
+	t.Parallel()
+	a := newAgreeing(t)
+	a.run(20 * time.Second)
+	unsealed := a.quotesOf(a.nodes[1])
+	a.plain.kill()
+	a.sealAndMute()
+	forged := a.extend(a.history[2], 1, a.thieves)[0]
+	if a.joinAmidQuotes(unsealed); len(unsealed) != len(a.trusted) || a.plain.holds(forged) || !a.plain.holds(a.history...) {
+		t.Errorf("after %d quotes it has %v", len(unsealed), a.plain.Store.Ranges(a.nodes[0].key))
+	}
+}
+
+func TestAWithdrawnSealEndsWhenTheTrustedNodesAreBack(t *testing.T) {
+	t.Parallel()
+	a := newAgreeing(t)
+	old, next := a.withdrawSeal()
+	a.withholdQuotes()
+	alterAll(a.trusted, sendNothing)
+	a.joinAmidQuotes(old)
+	alterAll(a.trusted, nil)
+	a.until(2*time.Minute, "it has the key's next block", func() bool { return a.plain.holds(next) })
+}
+
+func TestAJoinerThatHearsOnlyOldQuotesTakesNoWithdrawnSeal(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "lacks the key's next block")
+	a := newAgreeing(t)
+	old, next := a.withdrawSeal()
+	a.withholdQuotes()
+	alterAll(a.trusted, sendNothing)
+	if a.joinAmidQuotes(old); !a.plain.holds(next) {
+		t.Error("it lacks the key's next block")
 	}
 }
 

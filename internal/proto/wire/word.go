@@ -31,6 +31,7 @@ const (
 	WordHeads                       // what it holds
 	WordKeys                        // what it knows of keys that have left
 	WordPresent                     // nothing but whether it is in reach
+	WordSeals                       // the keys that it seals, with a date, for the asker to quote
 )
 
 // WordSalt is drawn for each question, so that no earlier answer fits.
@@ -52,7 +53,7 @@ type Word struct {
 	Sig     block.Signature
 }
 
-// AskQuotes asks for the answers in which trusted nodes have sealed a key.
+// AskQuotes asks for each trusted node's latest answer to WordSeals.
 type AskQuotes struct{}
 
 // Quote is one of those, with the question that it answered.

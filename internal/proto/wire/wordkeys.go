@@ -13,8 +13,17 @@ type KeysWord struct {
 	Run, Through uint64
 	// Agreed sums up what the signer takes most trusted nodes to say.
 	Agreed uint64
-	More   bool
-	Keys   []KeyState
+	// SealsDate is the Date of its present SealsWord.
+	SealsDate uint64
+	More      bool
+	Keys      []KeyState
+}
+
+// SealsWord is the payload of WordSeals, which has no query. It replaces every earlier one of its signer.
+type SealsWord struct {
+	// Date is when the signer began to say this, in Unix milliseconds by its clock. It rises with each change.
+	Date uint64
+	Keys []KeyState
 }
 
 // KeyState is what a trusted node says of a key that has left its producers.
@@ -44,17 +53,25 @@ func (w *KeysWord) code(c *coder) {
 	u64(c, &w.Run)
 	varint(c, &w.Through)
 	u64(c, &w.Agreed)
+	varint(c, &w.SealsDate)
 	c.flags(&w.More)
-	list(c, &w.Keys, func(c *coder, s *KeyState) {
-		c.fixed(s.Key[:])
-		c.flags(&s.Withdrawn, &s.Sealed)
-		varint(c, &s.OpenSeconds)
-		list(c, &s.Ends, func(c *coder, end *KeyEnd) {
-			varint(c, &end.Seq)
-			c.fixed(end.Hash[:])
-			u64(c, &end.Lineage)
-			c.flags(&end.Listed)
-		})
-		c.require(len(s.Ends) <= MaxKeyEnds)
+	list(c, &w.Keys, codeKeyState)
+}
+
+func (w *SealsWord) code(c *coder) {
+	varint(c, &w.Date)
+	list(c, &w.Keys, codeKeyState)
+}
+
+func codeKeyState(c *coder, s *KeyState) {
+	c.fixed(s.Key[:])
+	c.flags(&s.Withdrawn, &s.Sealed)
+	varint(c, &s.OpenSeconds)
+	list(c, &s.Ends, func(c *coder, end *KeyEnd) {
+		varint(c, &end.Seq)
+		c.fixed(end.Hash[:])
+		u64(c, &end.Lineage)
+		c.flags(&end.Listed)
 	})
+	c.require(len(s.Ends) <= MaxKeyEnds)
 }

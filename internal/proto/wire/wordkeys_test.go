@@ -13,7 +13,7 @@ import (
 func TestTheLargestStateOfAKeyFitsOnePayloadAndNoLargerIsRead(t *testing.T) {
 	end := wire.KeyEnd{Seq: math.MaxUint64, Hash: ident.Hash{1}, Lineage: 2, Listed: true}
 	state := wire.KeyState{Key: ident.Key{3}, Sealed: true, OpenSeconds: math.MaxUint32, Ends: slices.Repeat([]wire.KeyEnd{end}, wire.MaxKeyEnds)}
-	word := wire.KeysWord{Run: 4, Through: math.MaxUint64, Agreed: 5, More: true, Keys: []wire.KeyState{state}}
+	word := wire.KeysWord{Run: 4, Through: math.MaxUint64, Agreed: 5, SealsDate: math.MaxUint64, More: true, Keys: []wire.KeyState{state}}
 	payload := wire.Marshal(&word)
 	var got wire.KeysWord
 	if err := wire.Unmarshal(payload, &got); err != nil || !reflect.DeepEqual(got, word) || len(payload) > 1000 {

@@ -87,8 +87,8 @@ type view struct {
 	pause      time.Duration
 	quietUntil env.Time
 
-	sealings []sealing     // its pages that seal a key, for other nodes
-	quoted   map[fact]bool // what peers have shown it to have said, in the last start
+	seals        seals
+	sealsInquiry *trust.Inquiry
 }
 
 type said struct {
@@ -105,6 +105,7 @@ func newAgreement(g ground, changed func()) *Agreement {
 		}
 	}
 	g.node.Trust.Serve(wire.WordKeys, ag.serve)
+	g.node.Trust.Serve(wire.WordSeals, ag.serveSeals)
 	ag.SetLists(g.node.Network)
 	ag.index()
 	return ag
@@ -119,7 +120,7 @@ func (ag *Agreement) SetLists(n *network.Network) {
 		if i := slices.IndexFunc(old, func(v *view) bool { return v.key == key }); i >= 0 {
 			ag.views = append(ag.views, old[i])
 		} else {
-			ag.views = append(ag.views, &view{key: key, due: true, quoted: map[fact]bool{}})
+			ag.views = append(ag.views, &view{key: key, due: true})
 		}
 	}
 	if len(ag.views) == 0 && len(ag.facts) > 0 {
@@ -177,7 +178,6 @@ func (ag *Agreement) Review() (startAgain bool) {
 		for _, v := range ag.views {
 			v.inquiry.Cancel()
 			v.fresh, v.due = false, true
-			clear(v.quoted)
 		}
 	}
 	ag.starting, ag.suspend = starting, ag.node.Env.LastSuspend().Number
@@ -246,12 +246,14 @@ func (ag *Agreement) ask(v *view) {
 		Kind: wire.WordKeys, Query: wire.Marshal(&v.query), To: []ident.Key{v.key}, For: log.AnswerWait,
 		Answer: func(word trust.Word) {
 			var w wire.KeysWord
-			if wire.Unmarshal(word.Payload, &w) != nil {
+			switch err := wire.Unmarshal(word.Payload, &w); {
+			case err != nil:
 				ag.node.Env.Count("drop_word_malformed")
-			} else if v.keepSeals(&w, word.Quote); ag.take(v, &w) {
+			case ag.take(v, &w):
 				ag.ask(v)
-			} else {
+			default:
 				ag.compare(v, w.Agreed)
+				ag.renewSeals(v, w.SealsDate)
 			}
 		},
 	})

@@ -5,47 +5,61 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
+	"github.com/larkcast/larkcast/internal/core/chain/trust"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// A start must save blocks while the trusted nodes are down, and no peer's own word may stop that. So each node keeps the signed
-// pages in which they seal a key, and a start that cannot hear one takes its peers' quotes of those for its answer.
+// A start must save blocks while the trusted nodes are down, and no peer's own word may stop that. So each node keeps each one's
+// signed list of seals, and a start that cannot hear one takes the latest list that its peers quote for its answer.
+// An empty list is kept too: it is what beats the quote of a seal that has been withdrawn.
 
-// maxQuoted is how many pages a node keeps of each trusted node: the latest.
-const maxQuoted = 8
-
-// sealing is a signed page, with the keys that it seals.
-type sealing struct {
+// seals is the latest list that is known of one trusted node. It has no quote while none is.
+type seals struct {
 	quote *wire.Quote
-	keys  []ident.Key
+	date  uint64
+	facts []fact
 }
 
-// keepSeals keeps a page that seals a key, and drops the earlier ones that it outdates.
-func (v *view) keepSeals(w *wire.KeysWord, quote *wire.Quote) {
-	if w.Run != v.query.Run {
-		v.sealings = nil
+func sealsOf(q *wire.Quote) (list seals, ok bool) {
+	var w wire.SealsWord
+	if q.Question.Kind != wire.WordSeals || wire.Unmarshal(q.Payload, &w) != nil {
+		return seals{}, false
 	}
-	page := sealing{quote: quote}
+	list = seals{quote: q, date: w.Date}
 	for _, s := range w.Keys {
-		v.sealings = slices.DeleteFunc(v.sealings, func(old sealing) bool { return slices.Contains(old.keys, s.Key) })
-		if s.Sealed && !s.Withdrawn {
-			page.keys = append(page.keys, s.Key)
-		}
+		list.facts = append(list.facts, factsOf(s)...)
 	}
-	if page.keys != nil {
-		v.sealings = env.AppendLatest(v.sealings, maxQuoted, page)
-	}
+	return list, true
 }
 
-// OnAskQuotes sends a peer those pages.
+// renewSeals asks a trusted node for its list, unless the one that is kept has the date that it has just named.
+// The answer replaces that even if it is dated earlier, as after a restart with a clock that was set back.
+func (ag *Agreement) renewSeals(v *view, date uint64) {
+	if date == v.seals.date {
+		return
+	}
+	v.seals = seals{date: date - 1} // no earlier list counts meanwhile
+	v.sealsInquiry.Cancel()
+	v.sealsInquiry = ag.node.Trust.Ask(trust.Question{
+		Kind: wire.WordSeals, To: []ident.Key{v.key}, For: log.AnswerWait,
+		Answer: func(word trust.Word) {
+			if list, ok := sealsOf(word.Quote); ok {
+				v.seals = list
+			} else {
+				ag.node.Env.Count("drop_word_malformed")
+			}
+		},
+	})
+}
+
+// OnAskQuotes sends a peer those lists.
 func (ag *Agreement) OnAskQuotes(from *peer.Peer) {
 	var quotes []*wire.Quote
 	for _, v := range ag.views {
-		for _, page := range v.sealings {
-			quotes = append(quotes, page.quote)
+		if v.seals.quote != nil {
+			quotes = append(quotes, v.seals.quote)
 		}
 	}
 	ag.node.Trust.SendQuotes(from, quotes)
@@ -65,39 +79,32 @@ func (ag *Agreement) askQuotes() {
 	}
 }
 
-// OnQuote notes the seals of a trusted node that the present start has not heard, unless the node knows of something later.
+// OnQuote keeps a later list of a trusted node that the present start has not heard.
 func (ag *Agreement) OnQuote(from *peer.Peer, q *wire.Quote) {
 	i := slices.IndexFunc(ag.views, func(v *view) bool { return v.key == q.Question.Signer })
-	var w wire.KeysWord
-	if !ag.holding || i < 0 || ag.views[i].fresh || q.Question.Kind != wire.WordKeys || wire.Unmarshal(q.Payload, &w) != nil {
+	if !ag.holding || i < 0 || ag.views[i].fresh {
 		ag.node.Env.Count("drop_word_not_awaited")
 		return
 	}
-	v := ag.views[i]
-	var news []fact
-	for _, s := range w.Keys {
-		if s.Sealed && !s.Withdrawn {
-			news = append(news, slices.DeleteFunc(factsOf(s), func(f fact) bool { return v.quoted[f] })...)
-		}
-	}
-	outdated := w.Run == v.query.Run && w.Through <= v.query.After
-	if len(news) > 0 && !outdated && len(v.quoted) < maxStated && ag.node.Trust.Genuine(from, q) {
-		for _, f := range news {
-			v.quoted[f] = true
-		}
+	kept := *q // the message's bytes are not the node's to keep
+	kept.Question.Query, kept.Payload = slices.Clone(q.Question.Query), slices.Clone(q.Payload)
+	if list, ok := sealsOf(&kept); !ok {
+		ag.node.Env.Count("drop_word_malformed")
+	} else if v := ag.views[i]; list.date > v.seals.date && ag.node.Trust.Genuine(from, q) {
+		v.seals = list
 	}
 }
 
-// quotedByMost returns the facts that most trusted nodes say, if quotes stand in for those that the start has not heard.
+// quotedByMost returns the facts that most trusted nodes say, if their lists stand in for those that the start has not heard.
 // They count only once its blocks can wait no longer.
 func (ag *Agreement) quotedByMost() (facts []fact) {
 	for _, v := range ag.views {
 		if v.fresh || !ag.quotesCount {
 			continue
 		}
-		for f := range v.quoted {
+		for _, f := range v.seals.facts {
 			says := func(v *view) bool {
-				return v.fresh && slices.Contains(v.states[f.Key].facts, f) || !v.fresh && v.quoted[f]
+				return v.fresh && slices.Contains(v.states[f.Key].facts, f) || !v.fresh && slices.Contains(v.seals.facts, f)
 			}
 			if log.Count(ag.views, says) >= ag.node.Trust.Majority() {
 				facts = append(facts, f)

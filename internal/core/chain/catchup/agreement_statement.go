@@ -26,6 +26,7 @@ type statement struct {
 	// keys has the keys to speak of, with their entries. It is nil after a change of the lists.
 	keys      []entriesOf
 	refreshed env.Time
+	seals     wire.SealsWord
 }
 
 type entriesOf struct {
@@ -122,6 +123,26 @@ func (ag *Agreement) refresh() {
 		}
 	}
 	st.states = slices.DeleteFunc(st.states, func(s stated) bool { return s.revision <= before && !unchanged[s.Key] })
+	if st.revision != before || st.seals.Date == 0 {
+		st.dateSeals(ag.node.Env.Wall())
+	}
+}
+
+// dateSeals lists as many sealed keys as fit in one payload, of those that left last. A change gets a later date.
+func (st *statement) dateSeals(now time.Time) {
+	sealed := slices.DeleteFunc(slices.Clone(st.states), func(s stated) bool { return !s.Sealed })
+	slices.SortFunc(sealed, func(a, b stated) int { return cmp.Or(cmp.Compare(b.since, a.since), a.Key.Compare(b.Key)) })
+	w := wire.SealsWord{Date: max(st.seals.Date+1, uint64(max(0, now.UnixMilli())))}
+	for _, s := range sealed {
+		if w.Keys = append(w.Keys, s.KeyState); len(wire.Marshal(&w)) > trust.MaxPayload {
+			w.Keys = w.Keys[:len(w.Keys)-1]
+			break
+		}
+	}
+	same := func(a, b wire.KeyState) bool { return a.Key == b.Key && slices.Equal(a.Ends, b.Ends) }
+	if st.seals.Date == 0 || !slices.EqualFunc(w.Keys, st.seals.Keys, same) {
+		st.seals = w
+	}
 }
 
 // page returns as much of the answer to a query as fits in one payload.
@@ -131,7 +152,7 @@ func (ag *Agreement) page(q wire.KeysQuery) *wire.KeysWord {
 	if q.Run != st.run {
 		q.After = 0
 	}
-	w := &wire.KeysWord{Run: st.run, Through: st.revision, Agreed: ag.sum}
+	w := &wire.KeysWord{Run: st.run, Through: st.revision, Agreed: ag.sum, SealsDate: st.seals.Date}
 	first, _ := slices.BinarySearchFunc(st.states, q.After+1, func(s stated, revision uint64) int { return cmp.Compare(s.revision, revision) })
 	for _, s := range st.states[first:] {
 		open := min(ag.node.Store.SealTime(s.Key)-ag.node.Now(), 2*network.MaxRetention)
@@ -151,4 +172,13 @@ func (ag *Agreement) serve(r trust.Request) {
 		return
 	}
 	r.Reply(wire.Marshal(ag.page(q)))
+}
+
+func (ag *Agreement) serveSeals(r trust.Request) {
+	if !ag.node.Trust.SelfListed() {
+		ag.node.Env.Count("drop_word_unwelcome")
+		return
+	}
+	ag.refresh()
+	r.Reply(wire.Marshal(&ag.statement.seals))
 }

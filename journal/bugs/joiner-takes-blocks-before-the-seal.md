@@ -50,8 +50,23 @@ Simulated, among twelve nodes: with quotes switched off the forged block is save
 Forged quotes, those of two nodes, and old ones beside three live answers seal nothing (`TestQuotesSealNoKeyAgainstTheTrustedNodes`).
 On eight real processes, with all three trusted nodes killed, a joiner of `54797c30` served the forged block. With quotes it was ready with the true ones, refused that one, and had the note `producer_sealed`. Each ran once.
 
+## A withdrawn seal came back
+
+A second model judged that price too high. One peer could keep an honest key's confirmed blocks from a ready node for as long as three of five trusted nodes were down, among honest peers that all knew better. They had nothing to show: they dropped a seal's page when it was withdrawn.
+
+| option | outcome |
+| --- | --- |
+| Quotes expire | Not built. They would protect only the first part of an outage. |
+| Keep the pages that withdraw a seal too | Not built. A trusted node forgets its withdrawals when it restarts, and its runs have no order. |
+| Date every page, and let the latest word on each key count | Not built. A key's absence from a paged list takes all of its pages to prove. |
+| **One dated list of all its seals, in one datagram** | The latest list wins, so one honest peer is enough either way. A start passes on what it was shown, so the lists outlive restarts in turn. |
+
+It costs one more question to each trusted node, at a start and when its seals change. A list holds 12 seals, where eight pages held about 100. If most trusted nodes restart with clocks that are set back past an earlier list, that list wins.
+`TestOnePeerCannotBringBackAWithdrawnSeal` has the case that the first version's test accepted, and three more.
+
 ## What remains
 
+- The trusted nodes are silent, a seal was once withdrawn, and only hostile peers have quotes: `TestAJoinerThatHearsOnlyOldQuotesTakesNoWithdrawnSeal`. The node fetches the blocks when they are back.
 - The trusted nodes are silent, and none of the up to 32 peers that the start asks has their quotes: all are the thief's, or have restarted since. Quotes are not stored.
 
 A seal that names no end was open to a thief's Record, which set the latest header without a block. Such headers now wait for the hold too: `TestAThiefsRecordGivesAJoinerNoEndForASealWithoutOne`.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
 	"github.com/larkcast/larkcast/internal/storage/durable"
 )
@@ -33,7 +34,8 @@ func (c *followCommand) save(ctx context.Context, e httpapi.Event) error {
 	}
 	err := fetch()
 	if e.Kind == larkcast.EventRejected { // the node has only its header, so a new stream would not wait for the body
-		for pause := refetchPause / 8; errors.Is(err, larkcast.ErrUnavailable); pause = min(2*pause, refetchPause) {
+		backoff := env.Backoff{First: refetchPause / 8, Last: refetchPause}
+		for pause := backoff.First; errors.Is(err, larkcast.ErrUnavailable); pause = backoff.Next(pause) {
 			time.Sleep(pause)
 			err = fetch()
 		}

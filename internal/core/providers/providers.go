@@ -118,7 +118,7 @@ func (d *Directory) announce(o *offer) {
 	}
 	pause := min(o.pause*time.Duration(max(len(d.offers), fewOffers))/fewOffers, renewEvery)
 	o.timer.Reset(pause - time.Duration(d.Env.Rand.Int64N(int64(pause/4))))
-	o.pause = min(2*o.pause, renewEvery)
+	o.pause = env.Backoff{First: firstPause, Last: renewEvery}.Next(o.pause)
 	w := &watch{Directory: d, offer: o}
 	o.watch = w
 	d.notify(o.service, func(found []*peer.Peer) {

@@ -22,16 +22,10 @@ const (
 	grantLasts = 2 * time.Second
 )
 
-// pacer spaces out bytes at a rate.
-type pacer struct {
-	// due is when the next bytes may go.
-	due env.Time
-}
-
-// spend accounts for bytes that go now. Idle time earns a credit of up to burst bytes, or what a late timer may cost.
-func (p *pacer) spend(now env.Time, bytes int, rate float64, burst int) {
+// spend books bytes that go now. Idle time earns a credit of up to burst bytes, or what a late timer may cost.
+func spend(p *env.Pacer, now env.Time, bytes int, rate float64, burst int) {
 	credit := max(uplink.Duration(burst, rate), 2*runTime)
-	p.due = max(p.due, now-credit) + uplink.Duration(bytes, rate)
+	p.Book(now-credit, uplink.Duration(bytes, rate))
 }
 
 // grant is a rate in bytes a second, and when it was given.
@@ -52,7 +46,7 @@ func (g grant) inForce(now env.Time) float64 {
 type outgoing struct {
 	waiting []wire.Message
 	grant   grant
-	pacer   pacer
+	pacer   env.Pacer
 	// served is the bytes sent, weighted by the peers of its origin that waited too. The least served goes next.
 	served int64
 }
@@ -62,7 +56,7 @@ type sender struct {
 	backlogged []*Path
 	queued     bool
 	served     int64 // of the path that went last
-	pacer      pacer
+	pacer      env.Pacer
 	timer      *env.Timer
 }
 
@@ -84,7 +78,7 @@ func (t *Tunnel) Send(to *Path, packets []wire.Message) {
 func (t *Tunnel) onGrant(p *Path, m *wire.Grant) {
 	now := t.Env.Now()
 	p.out.grant = grant{max(float64(m.Kbit)*wire.Kbit, leastGrant), now}
-	p.out.pacer.due = min(p.out.pacer.due, now+max(runTime, uplink.Duration(wire.MaxDatagram, p.out.grant.rate)))
+	p.out.pacer.Limit(now + max(runTime, uplink.Duration(wire.MaxDatagram, p.out.grant.rate)))
 	t.release()
 }
 
@@ -97,7 +91,7 @@ func (t *Tunnel) release() {
 	var next *Path
 	soonest := env.Never
 	for _, p := range s.backlogged {
-		due := max(p.out.pacer.due, s.pacer.due)
+		due := max(p.out.pacer.Due(), s.pacer.Due())
 		if soonest = min(soonest, due); due <= now && (next == nil || p.out.served < next.out.served) {
 			next = p
 		}
@@ -130,8 +124,8 @@ func (t *Tunnel) takeRun(p *Path) []wire.Message {
 		bytes += uplink.WireSize(out.waiting[count])
 		count++
 	}
-	s.pacer.spend(now, bytes, share, 0)
-	out.pacer.spend(now, bytes, granted, freeBurst)
+	spend(&s.pacer, now, bytes, share, 0)
+	spend(&out.pacer, now, bytes, granted, freeBurst)
 	s.served = max(s.served, out.served)
 	for _, other := range s.backlogged {
 		if other.Origin == p.Origin {

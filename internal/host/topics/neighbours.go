@@ -239,7 +239,7 @@ func (t *Topic) keepLinked() {
 			pause = min(pause, lonelyPause)
 		}
 		if t.lacking() > 0 {
-			wait, pause = t.stretch(pause)-rest, min(2*pause, lastSearchPause)
+			wait, pause = t.stretch(pause)-rest, env.Backoff{First: firstSearchPause, Last: lastSearchPause}.Next(pause)
 		} else {
 			pause = firstSearchPause
 		}

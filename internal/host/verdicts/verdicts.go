@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 )
@@ -264,7 +265,7 @@ func (q *Queue[K, T]) settle(batch []request[T], verdicts []judge.Verdict, err e
 			r.verdict, r.pause = judge.NotYet, failedPause
 		} else {
 			r.answered, q.heard = true, now
-			r.verdict, r.pause = verdicts[i], min(max(firstPause, 2*r.pause), q.LongestPause)
+			r.verdict, r.pause = verdicts[i], env.Backoff{First: firstPause, Last: q.LongestPause}.Next(r.pause)
 		}
 	}
 	if err != nil {

@@ -21,8 +21,9 @@ type Watchdog struct {
 	before env.Time // blocks published until then count
 	since  env.Time // when enough had last come
 	bytes  int      // that have come since
-	// Until busyUntil newer blocks fill the downlink, and go first. The window stands still then.
-	busyUntil, reviewed env.Time
+	// newer books the downlink for newer blocks, which go first. The window stands still meanwhile.
+	newer    env.Pacer
+	reviewed env.Time
 	// own has when the windows began of the blocks that were named after since. Each ends when its block is
 	// saved, so a block that has come does not prolong the wait for those that do not.
 	own map[block.Ref]env.Time
@@ -68,12 +69,13 @@ func (s *Watchdog) add(now env.Time, bytes int) {
 
 // yield notes bytes of a newer block that has been arriving for long. They show that the link is the limit.
 func (s *Watchdog) yield(now env.Time, bytes int) {
-	s.busyUntil = min(max(s.busyUntil, now)+time.Duration(bytes)*time.Second/log.LeastRate, now+longArrival)
+	s.newer.Book(now, time.Duration(bytes)*time.Second/log.LeastRate)
+	s.newer.Limit(now + longArrival)
 }
 
 // skipBusy takes the time in which the link was busy out of the window.
 func (s *Watchdog) skipBusy(now env.Time) {
-	skip := func(since env.Time) env.Time { return since + max(0, min(now, s.busyUntil)-max(s.reviewed, since)) }
+	skip := func(since env.Time) env.Time { return since + max(0, min(now, s.newer.Due())-max(s.reviewed, since)) }
 	for ref, since := range s.own {
 		s.own[ref] = skip(since)
 	}

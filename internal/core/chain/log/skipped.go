@@ -27,14 +27,14 @@ type skip struct {
 type probe struct {
 	first uint64 // zero until it has begun
 	asker store.Asker
-	// After a search that has not found the first, the next is due a pause later, which doubles up to longestProbePause.
+	// After a search that has not found the first, the next is due a pause later, by probeBackoff.
 	pause time.Duration
 	due   env.Time
 	done  bool
 }
 
-// longestProbePause is how late a holder may be noticed. Shorter makes a sentry ask all its contacts more often.
-const longestProbePause = time.Minute
+// probeBackoff ends at how late a holder may be noticed. Shorter makes a sentry ask all its contacts more often.
+var probeBackoff = env.Backoff{First: AnswerWait, Last: time.Minute}
 
 // skips has the last of each producer.
 type skips struct {
@@ -179,7 +179,7 @@ func (ls *Set) probe(s *skip) (ended bool) {
 	case found && held.First <= s.Last && !ls.InWindow(l, max(held.First, p.first)):
 		p.done = true
 	case !found || held.First > p.first: // its holders may be out of reach
-		p.pause = min(max(2*p.pause, AnswerWait), longestProbePause)
+		p.pause = probeBackoff.Next(p.pause)
 		p.due, p.asker = now+p.pause, 0
 	case p.first <= s.First:
 		p.done = true

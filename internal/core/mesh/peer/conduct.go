@@ -29,11 +29,11 @@ const (
 
 // conduct is what a peer has been seen to do. The zero value has nothing against it.
 type conduct struct {
-	lost     float64  // the part of the score that was lost, as of judged
-	judged   env.Time // the last credit or blame that counted
-	worked   env.Time // the last credit, unless blame has followed
-	class    *Class
-	refilled env.Time // when the bucket of failed verifications will be full again
+	lost      float64  // the part of the score that was lost, as of judged
+	judged    env.Time // the last credit or blame that counted
+	worked    env.Time // the last credit, unless blame has followed
+	class     *Class
+	forgeries env.Pacer // is due when the bucket of failed verifications is full again
 }
 
 // Score is 1 for a peer that does the work it accepts, and falls towards 0 for one that does not.
@@ -77,9 +77,12 @@ func (p *Peer) Blame(now env.Time) {
 // passes data on. It costs the peer its whole score and one token.
 func (p *Peer) Forged(now env.Time) {
 	p.lost, p.judged = 1, now
-	p.refilled = min(max(p.refilled, now)+forgeryRefill, now+forgeryTokens*forgeryRefill)
+	p.forgeries.Book(now, forgeryRefill)
+	p.forgeries.Limit(now + forgeryTokens*forgeryRefill)
 }
 
 // Banned reports whether the peer has no token left. What it sends is then dropped unverified, and it
 // is asked for nothing. A ban ends by itself, so a forger costs one failed verification for each refill.
-func (p *Peer) Banned(now env.Time) bool { return p.refilled-now > (forgeryTokens-1)*forgeryRefill }
+func (p *Peer) Banned(now env.Time) bool {
+	return p.forgeries.Wait(now) > (forgeryTokens-1)*forgeryRefill
+}

@@ -30,8 +30,8 @@ An independent tester (a model) found them on real processes. Each test failed b
 
 | hole | fix | test |
 | --- | --- | --- |
-| A peer that took a silent juror's seat counted as sure, by an answer to a Digest that had no last call. | Only an answer that it gave as a juror counts. | `TestAPeerThatTakesASilentJurorsSeatMustAnswerTheLastCall` |
-| With the whole jury gone, the answers of another starting node let the start end. | It waits for a ready peer, and begins again 10 s after the call. | `TestTwoStartsThatLoseTheirJuryDoNotEndOnEachOthersWord` |
+| A peer that took a silent juror's seat counted as sure, by an answer to a Digest that had no last call. | Only an answer that it gave as a juror counts. | `TestAPeerThatTakesASilentSampledPeersSeatMustAnswerTheLastCall` |
+| With the whole jury gone, the answers of another starting node let the start end. | It waits for a ready peer, and begins again 10 s after the call. | `TestTwoStartsThatLoseTheirSampleDoNotEndOnEachOthersWord` |
 
 After those two fixes the tester's script still failed once in 23 runs, and that run was not traced. Reading found a third way, whose timing fits: a new juror that had already called itself outnumbered was neither waited for nor heard.
 It is now asked as a juror too. The first test's second case failed before that.
@@ -49,9 +49,9 @@ A last call for such a start was not built: it has a whole quorum, and would los
 
 ## Test
 
-`TestAPartitionThatBeginsAsAStartEndsKeepsTheNodeUnready`, `TestAStartThatLosesItsJuryInItsLastSecondWaitsForTheHeal` and `TestAValidatorWhoseSentryIsCutOffAsItsStartEndsIsNotReady` failed before.
+`TestAPartitionThatBeginsAsAStartEndsKeepsTheNodeUnready`, `TestAStartThatLosesItsSampleInItsLastSecondWaitsForTheHeal` and `TestAValidatorWhoseSentryIsCutOffAsItsStartEndsIsNotReady` failed before.
 On ten real processes, with a cut about a second before the end, the node was ready in the minority. Now it is not, and is ready 5 s after the heal (one run each).
-`TestJurorsThatDieOrAreNeverSureDelayAStartOnlyForSeconds` holds the bound. `TestAPartitionThatBeginsAfterMostHaveAnsweredAStartKeepsTheNodeUnready` is expected to fail.
+`TestSampledPeersThatDieOrAreNeverSureDelayAStartOnlyForSeconds` holds the bound. `TestAPartitionThatBeginsAfterMostHaveAnsweredAStartKeepsTheNodeUnready` is expected to fail.
 
 ## Run again
 

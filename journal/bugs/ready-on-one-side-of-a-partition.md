@@ -42,7 +42,7 @@ An independent tester (a model) found them, with scripts for real processes. Eac
 | --- | --- | --- | --- |
 | Homes made a node ready in an even split. | A juror behind NAT counted itself among the reachable nodes. | It does not. | `TestNodesBehindNATDoNotDecideAnEvenSplit` |
 | A validator got ready in a partition's first seconds. | We had guessed that a sentry's errand tries its contacts. | Sentries get the flag too, which can add a second to a validator's start. | `TestAValidatorThatRestartsAsItsSentryIsCutOffIsNotReady` |
-| A new node got ready though its jury said no. | It first wrote the minority to its disk, and its next start took them for a majority. | It hears the jury first. | `TestANewNodeDoesNotRememberAMinorityThatItsJuryHasFoundOut` |
+| A new node got ready though its jury said no. | It first wrote the minority to its disk, and its next start took them for a majority. | It hears the jury first. | `TestANewNodeDoesNotRememberAMinorityThatItsSampleHasFoundOut` |
 | It still did after a restart. | Its `peers` file had the minority too. | That waits for a majority, or for the end of the start. | `TestANewNodeInAMinorityDoesNotGetReadyByARestart` |
 | A network of one, whose name has an IPv4 address that does not lead back to it, was never ready. | [IPv4 decided](two-quorums-of-one-bootstrap-list.md) at each start. | Only the first needs the operator. | `TestANetworkOfOneRestartsThoughItsNameHasADeadIPv4Address` |
 

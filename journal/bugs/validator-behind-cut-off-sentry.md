@@ -14,7 +14,7 @@ Any datagram from a contact counted as being in touch, and a validator's contact
 
 Behind sentries, only one that calls itself ready counts as heard. A node with no such answer asks all its sentries. While an errand runs, a sentry calls itself unready for that reason, and says so with a flag.
 
-My first version took any datagram while an errand was open. The tester of these fixes (a model) showed that the errand of a newly listed key cannot end while the sentry is cut off, so the exception lasted as long as the fault. `TestAnErrandDoesNotHideThatASentryIsCutOff` shows that.
+My first version took any datagram while an errand was open. The tester of these fixes (a model) showed that the errand of a newly listed key cannot end while the sentry is cut off, so the exception lasted as long as the fault. `TestAKeyQueryDoesNotHideThatASentryIsCutOff` shows that.
 
 ## Test
 

@@ -117,5 +117,5 @@ func (c *Chain) RemembersItself() bool { return c.memory.RemembersItself() }
 // Network returns the lists and limits that are in force.
 func (c *Chain) Network() *network.Network { return c.node.Network }
 
-// AwaitsJury reports whether a start is under way whose peers may yet turn out to be a minority.
-func (c *Chain) AwaitsJury() bool { return c.memory.AwaitsJury() }
+// AwaitsSample reports whether an initial sync is under way whose peers may yet turn out to be a minority.
+func (c *Chain) AwaitsSample() bool { return c.memory.AwaitsSample() }

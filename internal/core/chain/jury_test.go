@@ -30,7 +30,7 @@ func TestAValidatorThatRestartsAsItsSentryIsCutOffIsNotReady(t *testing.T) {
 	w.ready(validator)
 }
 
-func TestAStartEndsAfterAnOutageThoughItsJuryIsOfOneSubnet(t *testing.T) {
+func TestAStartEndsAfterAnOutageThoughItsSampleIsOfOneSubnet(t *testing.T) {
 	t.Parallel()
 	w := idleWorld(t, 22, 1)
 	joiner, dead := w.nodes[20], w.nodes[21]
@@ -53,7 +53,7 @@ func TestAStartEndsAfterAnOutageThoughItsJuryIsOfOneSubnet(t *testing.T) {
 	w.ready(joiner)
 }
 
-func TestANewNodeDoesNotRememberAMinorityThatItsJuryHasFoundOut(t *testing.T) {
+func TestANewNodeDoesNotRememberAMinorityThatItsSampleHasFoundOut(t *testing.T) {
 	t.Parallel()
 	for _, after := range []time.Duration{0, 3 * time.Second} {
 		w := idleWorld(t, 24, 1)
@@ -83,8 +83,8 @@ func TestANetworkOfOneRestartsThoughItsNameHasADeadIPv4Address(t *testing.T) {
 	w.ready(n)
 }
 
-// restartOnAJury restarts the last of 20 nodes so that it reaches only eight, and runs until a second before its wait ends.
-func restartOnAJury(t *testing.T) (w *world, n *node) {
+// restartOnASample restarts the last of 20 nodes so that it reaches only eight, and runs until a second before its wait ends.
+func restartOnASample(t *testing.T) (w *world, n *node) {
 	w = newWorld(t, 20, 1)
 	n = w.nodes[19]
 	w.run(5 * time.Second)
@@ -95,10 +95,10 @@ func restartOnAJury(t *testing.T) (w *world, n *node) {
 	return w, n
 }
 
-func TestAStartThatLosesItsJuryInItsLastSecondWaitsForTheHeal(t *testing.T) {
+func TestAStartThatLosesItsSampleInItsLastSecondWaitsForTheHeal(t *testing.T) {
 	t.Parallel()
 	for _, side := range [][]int{{19}, {18, 19}, {16, 17, 18, 19}, {11, 12, 13, 14, 15, 16, 17, 18, 19}} {
-		w, n := restartOnAJury(t)
+		w, n := restartOnASample(t)
 		w.isolate(side...)
 		missed := w.nodes[0].publish(100)
 		n.stays(false, 30*time.Second)
@@ -109,13 +109,13 @@ func TestAStartThatLosesItsJuryInItsLastSecondWaitsForTheHeal(t *testing.T) {
 	}
 }
 
-func TestJurorsThatDieOrAreNeverSureDelayAStartOnlyForSeconds(t *testing.T) {
+func TestSampledPeersThatDieOrAreNeverSureDelayAStartOnlyForSeconds(t *testing.T) {
 	t.Parallel()
 	neverSure := func(n *node) { n.alter = alterHeads(func(m *wire.Heads) { m.Unsure = true }) }
 	for _, fault := range []func(*node){(*node).kill, neverSure} {
-		w, n := restartOnAJury(t)
-		for _, juror := range w.nodes[11:17] {
-			fault(juror)
+		w, n := restartOnASample(t)
+		for _, sampled := range w.nodes[11:17] {
+			fault(sampled)
 		}
 		w.until(6*time.Second, "it is ready", n.Ready)
 	}
@@ -142,7 +142,7 @@ func TestAValidatorWhoseSentryIsCutOffAsItsStartEndsIsNotReady(t *testing.T) {
 	w.ready(validator)
 }
 
-// Its quorum is a majority of its own, so it has no jury. It waits 5 s for the dead node.
+// Its quorum is a majority of its own, so it has no sample. It waits 5 s for the dead node.
 func TestAPartitionThatBeginsAfterMostHaveAnsweredAStartKeepsTheNodeUnready(t *testing.T) {
 	knownbug.Expect(t, "ready without")
 	w, primary, n := tenWithStandby(t)
@@ -156,7 +156,7 @@ func TestAPartitionThatBeginsAfterMostHaveAnsweredAStartKeepsTheNodeUnready(t *t
 	}
 }
 
-func TestAPeerThatTakesASilentJurorsSeatMustAnswerTheLastCall(t *testing.T) {
+func TestAPeerThatTakesASilentSampledPeersSeatMustAnswerTheFinalCheck(t *testing.T) {
 	t.Parallel()
 	for _, knowAtOnce := range []bool{false, true} {
 		w := newWorld(t, 27, 1)
@@ -168,7 +168,7 @@ func TestAPeerThatTakesASilentJurorsSeatMustAnswerTheLastCall(t *testing.T) {
 		n.stays(false, 3500*time.Millisecond)
 		w.isolate(23, 24, 25, 26)
 		for _, near := range w.nodes[23:26] {
-			near.alter = alterHeads(func(m *wire.Heads) { m.Outnumbered = m.Outnumbered || knowAtOnce })
+			near.alter = alterHeads(func(m *wire.Heads) { m.InMinority = m.InMinority || knowAtOnce })
 		}
 		n.stays(false, 30*time.Second)
 		w.isolate()
@@ -176,7 +176,7 @@ func TestAPeerThatTakesASilentJurorsSeatMustAnswerTheLastCall(t *testing.T) {
 	}
 }
 
-func TestTwoStartsThatLoseTheirJuryDoNotEndOnEachOthersWord(t *testing.T) {
+func TestTwoStartsThatLoseTheirSampleDoNotEndOnEachOthersWord(t *testing.T) {
 	t.Parallel()
 	for _, parted := range []time.Duration{8 * time.Second, time.Minute} {
 		w := newWorld(t, 12, 1)

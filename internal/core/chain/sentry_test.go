@@ -397,7 +397,7 @@ func TestBlocksThatOnlyAValidatorBehindASentryKeepsAreNoGap(t *testing.T) {
 	}
 }
 
-func TestAnErrandDoesNotHideThatASentryIsCutOff(t *testing.T) {
+func TestAKeyQueryDoesNotHideThatASentryIsCutOff(t *testing.T) {
 	t.Parallel()
 	w, validator, sentry := sentryWorld(t)
 	listed := *w.network

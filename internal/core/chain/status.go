@@ -31,7 +31,7 @@ type Status struct {
 	Fetched uint64
 	// Lagging has some of the producers of which the node lacks blocks that most peers have long held.
 	Lagging []ident.Key
-	// Spared has the producer whose backlog the start did not wait for, while that is being fetched.
+	// Spared has the producer whose backlog the initial sync did not wait for, while that is being fetched.
 	Spared []ident.Key
 	// Unlisted has some of the producers whose blocks peers carry, and that this node's lists lack.
 	Unlisted []ident.Key

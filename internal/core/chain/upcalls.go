@@ -26,7 +26,7 @@ func (u upcalls) Refreshing(l *log.Log) { u.c.catchup.Bases.WeighHeld(l) }
 
 // peers.Keys
 
-func (u upcalls) ErrandOf() *wire.Errand       { return u.c.keys.ErrandOf() }
+func (u upcalls) KeyQuery() *wire.KeyQuery     { return u.c.keys.KeyQuery() }
 func (u upcalls) OverdueKeys() []wire.Producer { return u.c.keys.OverdueKeys() }
 
 // catchup.Progress

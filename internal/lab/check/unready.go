@@ -117,7 +117,7 @@ func (c *checker) quorumInReach(n *node) (times spans) {
 		reach := c.mayAsk(n, other)
 		peers, ready = append(peers, reach), append(ready, reach.and(other.ready))
 	}
-	anybody, outnumbered := atLeast(1, peers), c.amongOutnumbered(n)
+	anybody, inMinority := atLeast(1, peers), c.amongMinority(n)
 	// enough returns when a rule is met.
 	enough := func(rule quorum.Rule) spans {
 		if rule.Alone {
@@ -135,7 +135,7 @@ func (c *checker) quorumInReach(n *node) (times spans) {
 		for _, i := range rule.Listed {
 			listed = append(listed, c.mayAsk(n, c.nodes[i]).and(n.resolved(i)))
 		}
-		return atLeast(rule.ListedNeeded, listed).or(atLeast(max(1, rule.Needed), members)...).or(atLeast(rule.Needed, members).and(anybody)...).or(atLeast(rule.ReadyPeers, ready).without(outnumbered)...)
+		return atLeast(rule.ListedNeeded, listed).or(atLeast(max(1, rule.Needed), members)...).or(atLeast(rule.Needed, members).and(anybody)...).or(atLeast(rule.ReadyPeers, ready).without(inMinority)...)
 	}
 	from, memory := -plan.Forever, record.Memory{}
 	for _, next := range slices.Concat(n.Memories, []record.Memory{{At: plan.Forever}}) {
@@ -145,9 +145,9 @@ func (c *checker) quorumInReach(n *node) (times spans) {
 	return times
 }
 
-// amongOutnumbered returns when ready peers need not make a quorum for n: most of the nodes that have run, or of the dialable
+// amongMinority returns when ready peers need not make a quorum for n: most of the nodes that have run, or of the dialable
 // ones, are out of its reach. They still must after a brief pause of a ready node.
-func (c *checker) amongOutnumbered(n *node) (times spans) {
+func (c *checker) amongMinority(n *node) (times spans) {
 	for _, withNAT := range []bool{false, true} {
 		var halves []spans // two for a node that is out of reach, and one for a node that has yet to run
 		nodes := 0

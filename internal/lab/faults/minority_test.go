@@ -140,7 +140,7 @@ func readyOnlyAfter(t *testing.T, p *plan.Plan, node int, heal time.Duration) {
 	}
 }
 
-func TestANodeWithLongRoundTripsConvincesItsJury(t *testing.T) {
+func TestANodeWithLongRoundTripsConvincesItsSample(t *testing.T) {
 	t.Parallel()
 	p := quietPlan(30, 40*time.Second)
 	far := p.Classes[0]

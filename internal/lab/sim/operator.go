@@ -61,9 +61,9 @@ func (n *Node) forceReady() {
 // Nobody knows what a node that is down will remember, so it counts as able.
 func (w *world) ableToGetReady() []bool {
 	gone, lastWent := w.goneForGood()
-	outnumbered := -plan.Forever // the nodes that ran then are no ready peers for a quorum
+	inMinority := -plan.Forever // the nodes that ran then are no ready peers for a quorum
 	if w.mostAreGone(gone) {
-		outnumbered = lastWent
+		inMinority = lastWent
 	}
 	able := make([]bool, len(w.hosts))
 	for i, h := range w.hosts {
@@ -72,7 +72,7 @@ func (w *world) ableToGetReady() []bool {
 	for grown := true; grown; {
 		grown = false
 		for i := range w.hosts {
-			if !able[i] && !gone[i] && w.canHaveQuorum(i, gone, able, outnumbered) {
+			if !able[i] && !gone[i] && w.canHaveQuorum(i, gone, able, inMinority) {
 				able[i], grown = true, true
 			}
 		}
@@ -80,7 +80,7 @@ func (w *world) ableToGetReady() []bool {
 	return able
 }
 
-func (w *world) canHaveQuorum(node int, gone, able []bool, outnumbered time.Duration) bool {
+func (w *world) canHaveQuorum(node int, gone, able []bool, inMinority time.Duration) bool {
 	rule := w.quorums.For(node, w.hosts[node].recorder.Remembered(plan.Forever))
 	var ready, against, members, listed, all int
 	for other := range w.hosts {
@@ -88,7 +88,7 @@ func (w *world) canHaveQuorum(node int, gone, able []bool, outnumbered time.Dura
 			continue
 		}
 		all++
-		if p := w.hosts[other].process; able[other] && (p == nil || w.planTime(p.started) > outnumbered) {
+		if p := w.hosts[other].process; able[other] && (p == nil || w.planTime(p.started) > inMinority) {
 			ready++
 		} else if able[other] {
 			against++

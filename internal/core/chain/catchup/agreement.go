@@ -26,7 +26,7 @@ var askAllPause = env.Backoff{First: log.TickEvery, Last: 5 * time.Minute}
 
 // Agreement is what most of the trusted nodes say of the keys that have left. That counts as if it stood in the lists.
 //
-// A start asks them all. A running node asks only those that it keeps sessions with, which tell it a sum of what they take
+// An initial sync asks them all. A running node asks only those that it keeps sessions with, which tell it a sum of what they take
 // to be agreed. If that is not its own, it asks all again.
 //
 // Invariants:
@@ -49,11 +49,11 @@ type Agreement struct {
 	talliedAt env.Time
 	open      bool
 
-	// A start waits for the agreement from waitingSince on, or that is Never. It gives up AnswerWait after patientFrom, or after most have last been heard.
+	// An initial sync waits for the agreement from waitingSince on, or that is Never. It gives up AnswerWait after patientFrom, or after most have last been heard.
 	starting                  bool
 	waitingSince, patientFrom env.Time
 	relisted                  bool // during that wait
-	// No block is saved in that wait, until AnswerWait after heardAt, when a peer was first heard in it. A start may never get a quorum.
+	// No block is saved in that wait, until AnswerWait after heardAt, when a peer was first heard in it. An initial sync may never get a quorum.
 	heardAt env.Time
 	holding bool
 	suspend int // the number of the last that was seen
@@ -77,7 +77,7 @@ type view struct {
 	query   wire.KeysQuery // for what has changed since
 	states  map[ident.Key]said
 	whole   bool // the last page has come
-	fresh   bool // and in the present start, if there is one
+	fresh   bool // and in the present initial sync, if there is one
 	inquiry *trust.Inquiry
 	asked   env.Time
 	paged   env.Time // when its latest page came
@@ -159,17 +159,17 @@ func (ag *Agreement) Overruled() (keys []ident.Key) {
 	return keys
 }
 
-// Awaited reports whether a start has yet to hear enough of the trusted nodes.
+// Awaited reports whether an initial sync has yet to hear enough of the trusted nodes.
 func (ag *Agreement) Awaited() bool { return ag.waitingSince != env.Never }
 
-// holdsBlocks reports whether the trusted nodes may be about to seal any key. That begins with a start or a sleep, and not only at the next review.
+// holdsBlocks reports whether the trusted nodes may be about to seal any key. That begins with an initial sync or a sleep, and not only at the next review.
 func (ag *Agreement) holdsBlocks() bool {
 	return len(ag.views) > 0 && (ag.slept() || ag.node.Sync.Starting() && (!ag.starting || ag.holding))
 }
 
 func (ag *Agreement) slept() bool { return ag.node.Env.LastSuspend().Number != ag.suspend }
 
-// Review asks the trusted nodes that are due, and counts their answers. It reports whether the start has to begin again.
+// Review asks the trusted nodes that are due, and counts their answers. It reports whether the initial sync has to begin again.
 func (ag *Agreement) Review() (startAgain bool) {
 	now, starting := ag.node.Now(), ag.node.Sync.Starting()
 	if starting && (!ag.starting || ag.slept()) && len(ag.views) > 0 {
@@ -205,7 +205,7 @@ func (ag *Agreement) polls(v *view) bool {
 	return false
 }
 
-// reviewWait ends a start's wait once the rest can change nothing, or most have been silent for long.
+// reviewWait ends an initial sync's wait once the rest can change nothing, or most have been silent for long.
 func (ag *Agreement) reviewWait() (startAgain bool) {
 	now, most := ag.node.Now(), ag.node.Trust.Majority()
 	if ag.node.Sync.Informed() {
@@ -229,7 +229,7 @@ func (ag *Agreement) reviewWait() (startAgain bool) {
 	if ag.starting && anyListed && (unheard >= most || ag.open) && now-max(ag.patientFrom, mostPaged) < log.AnswerWait {
 		return false
 	}
-	// The answers that the start has had so far leave out the added keys, and it has long given up on those that it put off.
+	// The answers that the initial sync has had so far leave out the added keys, and it has long given up on those that it put off.
 	again := ag.relisted || now-ag.waitingSince > log.TickEvery && slices.ContainsFunc(ag.heads.Claimed(), (*log.Log).Closed)
 	ag.waitingSince, ag.holding = env.Never, false
 	return again && ag.starting

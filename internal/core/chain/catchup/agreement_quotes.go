@@ -11,8 +11,8 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// A start must save blocks while the trusted nodes are down, and no peer's own word may stop that. So each node keeps each one's
-// signed list of seals, and a start that cannot hear one takes the latest list that its peers quote for its answer.
+// An initial sync must save blocks while the trusted nodes are down, and no peer's own word may stop that. So each node keeps each one's
+// signed list of seals, and an initial sync that cannot hear one takes the latest list that its peers quote for its answer.
 // An empty list is kept too: it is what beats the quote of a seal that has been withdrawn.
 
 // seals is the latest list that is known of one trusted node. It has no quote while none is.
@@ -79,7 +79,7 @@ func (ag *Agreement) askQuotes() {
 	}
 }
 
-// OnQuote keeps a later list of a trusted node that the present start has not heard.
+// OnQuote keeps a later list of a trusted node that the present initial sync has not heard.
 func (ag *Agreement) OnQuote(from *peer.Peer, q *wire.Quote) {
 	i := slices.IndexFunc(ag.views, func(v *view) bool { return v.key == q.Question.Signer })
 	if !ag.holding || i < 0 || ag.views[i].fresh {
@@ -95,7 +95,7 @@ func (ag *Agreement) OnQuote(from *peer.Peer, q *wire.Quote) {
 	}
 }
 
-// quotedByMost returns the facts that most trusted nodes say, if their lists stand in for those that the start has not heard.
+// quotedByMost returns the facts that most trusted nodes say, if their lists stand in for those that the initial sync has not heard.
 // They count only once its blocks can wait no longer.
 func (ag *Agreement) quotedByMost() (facts []fact) {
 	for _, v := range ag.views {

@@ -15,7 +15,7 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// baseVetoFor is how long a minority that delivers nothing can keep a base from moving, and so hold up a start.
+// baseVetoFor is how long a minority that delivers nothing can keep a base from moving, and so hold up an initial sync.
 // It is far shorter than vetoFor, since a stream that needs the blocks still has them sought.
 const baseVetoFor = 10 * time.Second
 

@@ -26,7 +26,7 @@ func (bs *Bases) expiredForTrusted(l *log.Log) bool {
 }
 
 // tooSlow notes that a dispute goes on. It reports whether trusted holders of expired blocks have had baseVetoFor, and only
-// trickle. Each byte would else renew their veto, and so hold up a start.
+// trickle. Each byte would else renew their veto, and so hold up an initial sync.
 func (bs *Bases) tooSlow(l *log.Log, v baseVotes) bool {
 	d, now := &bs.origins.Of(l).search.dispute, bs.node.Now()
 	if d.reviewed == 0 || now-d.reviewed > log.GoneAfter {

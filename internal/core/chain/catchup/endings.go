@@ -16,7 +16,7 @@ import (
 // Endings decides which blocks the node takes of a key that has left the producers.
 //
 // Nothing in a block proves when it was signed. So such a key is open for one retention, in which the node catches up on
-// it as on any other. Time in a start does not count. Then it is sealed, and the node takes only what a hash names: see
+// it as on any other. Time in an initial sync does not count. Then it is sealed, and the node takes only what a hash names: see
 // endings_proof.go. The lists can seal a key at once, and open it again by making it a producer. No number of peers can do either,
 // but the trusted nodes can add to the lists: see Agreement.
 //
@@ -66,7 +66,7 @@ func (es *Endings) NoteDepartures(earlierProducers []ident.Key) {
 	es.node.Store.NoteDeparted(n.Departed(), n.IsProducer, es.node.Now())
 }
 
-// Review lets the open keys' time run, unless the node is in a start.
+// Review lets the open keys' time run, unless the node is in an initial sync.
 func (es *Endings) Review() {
 	now := es.node.Now()
 	if es.node.Sync.Starting() {

@@ -14,7 +14,7 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// endAsks is how many peers a second are asked for one producer's records. A start hears all its peers' heads at once.
+// endAsks is how many peers a second are asked for one producer's records. An initial sync hears all its peers' heads at once.
 const endAsks = 3
 
 // ExpiredForks exchanges the store's records of expired branch ends. They count in the digest, so nodes go on seeing

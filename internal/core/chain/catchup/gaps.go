@@ -175,7 +175,7 @@ func (gs *Gaps) seekFrom(l *log.Log, first uint64) {
 	gs.wants.UnwantBelow(l, gs.logs.LowestNeeded(l))
 }
 
-// maySearch reports whether the node knows whom to ask. A start that waits for a full disk or share has called everybody, and
+// maySearch reports whether the node knows whom to ask. An initial sync that waits for a full disk or share has called everybody, and
 // room may come only from a consumer that the search lets go on.
 func (gs *Gaps) maySearch() bool {
 	if !gs.node.Sync.Starting() {

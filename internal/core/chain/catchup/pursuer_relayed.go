@@ -11,7 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// A start behind sentries has one exchange with each trusted node. Its Digests are the queries of signed questions, and its Heads their answers.
+// An initial sync behind sentries has one exchange with each trusted node. Its Digests are the queries of signed questions, and its Heads their answers.
 
 // Relayed is such an exchange. Its row is not in the table: it has no say, and nothing can be sent to its peer.
 // The blocks come from the sentries, which ask the trusted nodes too when a private peer starts.
@@ -31,7 +31,7 @@ type Named struct {
 	Claim *peers.Claim
 }
 
-// Relayed returns the exchanges of the present start.
+// Relayed returns the exchanges of the present initial sync.
 func (pu *Pursuer) Relayed() []*Relayed { return pu.relayed }
 
 // AskThroughSentries begins an exchange with each trusted node that has none.

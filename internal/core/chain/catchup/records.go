@@ -22,8 +22,8 @@ type Records struct {
 	bases   *Bases
 	endings *Endings
 
-	recorders map[ident.Key]*recorders // of the tracked keys
-	errands   peer.Slot[errand]
+	recorders  map[ident.Key]*recorders // of the tracked keys
+	keyQueries peer.Slot[keyQuery]
 }
 
 // newRecords returns a Records that tracks the keys which sign here.

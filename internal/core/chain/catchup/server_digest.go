@@ -21,9 +21,9 @@ const (
 // OnDigest answers with the heads of the parts whose sums differ.
 func (sr *Server) OnDigest(from *peer.Peer, m *wire.Digest) {
 	sr.showOwnTop(from, m)
-	ready := sr.node.Sync.Ready() && (m.Errand == nil || m.Errand.Start == 0 || sr.records.RunErrand(from, m.Errand))
-	reply := &wire.Heads{Nonce: m.Nonce, Ready: ready, Blind: sr.heads.BlindTo(m.Errand), OnErrand: sr.node.Sync.Ready() && !ready}
-	reply.PeersLost, reply.Outnumbered = sr.memory.PeersLost(), sr.memory.Outnumbered() || m.Doubt && sr.node.Sync.Ready() && sr.memory.MayBeOutnumbered()
+	ready := sr.node.Sync.Ready() && (m.KeyQuery == nil || m.KeyQuery.Start == 0 || sr.records.RunKeyQuery(from, m.KeyQuery))
+	reply := &wire.Heads{Nonce: m.Nonce, Ready: ready, Blind: sr.heads.BlindTo(m.KeyQuery), Querying: sr.node.Sync.Ready() && !ready}
+	reply.PeersLost, reply.InMinority = sr.memory.PeersLost(), sr.memory.InMinority() || m.Doubt && sr.node.Sync.Ready() && sr.memory.MayBeInMinority()
 	reply.Trails, reply.NotSaving = sr.tracker.Trails(), sr.tracker.NotSaving()
 	reply.Unsure = m.WithinMillis != 0 && sr.node.Sync.Ready() && sr.memory.UnsureWithin(time.Duration(m.WithinMillis)*time.Millisecond)
 	sr.addHeads(reply, m, &from.Abilities, m.Nonce, wire.MaxMessage, func(l *log.Log) bool { return signsFor(from, m, l) })
@@ -65,7 +65,7 @@ func (sr *Server) addHeads(reply *wire.Heads, m *wire.Digest, asker *wire.Abilit
 
 // signsFor reports whether a Digest is from a node that asks where one of its own keys stands.
 func signsFor(from *peer.Peer, m *wire.Digest, l *log.Log) bool {
-	return m.All && (from.Key == l.Key || m.Errand != nil && slices.Contains(m.Errand.Producers, l.Name))
+	return m.All && (from.Key == l.Key || m.KeyQuery != nil && slices.Contains(m.KeyQuery.Producers, l.Name))
 }
 
 // showOwnTop sends a starting producer each of its keys' highest header, held or awaited, ahead of the heads. A head proves
@@ -76,8 +76,8 @@ func (sr *Server) showOwnTop(to *peer.Peer, m *wire.Digest) {
 	}
 	own := wire.ProducerOf(to.Key)
 	sr.showTop(to, sr.logs.Of(to.Key))
-	if m.Errand != nil {
-		for _, name := range m.Errand.Producers {
+	if m.KeyQuery != nil {
+		for _, name := range m.KeyQuery.Producers {
 			if name != own {
 				sr.showTop(to, sr.logs.Named(name))
 			}

@@ -10,8 +10,8 @@ import (
 // is running, and ready unless it has a lapse (tracker_behind.go).
 //
 // Invariants:
-//   - A start ends only with a quorum, or on the operator's word.
-//   - Only the start has a say in numbering: a key may sign after it, and a lapse does not undo that.
+//   - An initial sync ends only with a quorum, or on the operator's word.
+//   - Only the initial sync has a say in numbering: a key may sign after it, and a lapse does not undo that.
 //   - Silence never clears a suspicion of being behind.
 type Tracker struct {
 	ground
@@ -48,9 +48,9 @@ func newTracker(g ground, endings *Endings, wants *Wants, keeper *Keeper, bases 
 
 func (tr *Tracker) phase() log.Phase { return tr.sync.Phase() }
 
-// Places is where each key that signs here stands in its own history. Only a start can tell.
+// Places is where each key that signs here stands in its own history. Only an initial sync can tell.
 type Places interface {
-	// ForgetPlaces is called when a start begins, and TakePlaces when it ends.
+	// ForgetPlaces is called when an initial sync begins, and TakePlaces when it ends.
 	ForgetPlaces()
 	TakePlaces(forced bool)
 	// HoleWatchdogs returns those of the blocks that the keys lack.

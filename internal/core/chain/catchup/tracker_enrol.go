@@ -10,7 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 )
 
-// NoteFirstAnswer has a start wait for what a peer names. What it said in an earlier session no longer stands.
+// NoteFirstAnswer has an initial sync wait for what a peer names. What it said in an earlier session no longer stands.
 func (tr *Tracker) NoteFirstAnswer(first *peers.Row) {
 	s := tr.start
 	if s == nil {
@@ -26,8 +26,8 @@ func (tr *Tracker) NoteFirstAnswer(first *peers.Row) {
 	})
 }
 
-// KeepGone keeps the rows of the peers whose sessions have ended during a start, since their answers still stand.
-// Such a peer is dialed again if the start needs more of it.
+// KeepGone keeps the rows of the peers whose sessions have ended during an initial sync, since their answers still stand.
+// Such a peer is dialed again if the initial sync needs more of it.
 func (tr *Tracker) KeepGone() {
 	s := tr.start
 	if s == nil {
@@ -45,8 +45,8 @@ func (tr *Tracker) KeepGone() {
 	}
 }
 
-// pollAgain repeats the exchanges of a start: two panels of those that count, to stay current, and two of
-// those that do not, and the jury. One that took long is repeated that much less often, to leave room for catching up.
+// pollAgain repeats the exchanges of an initial sync: two panels of those that count, to stay current, and two of
+// those that do not, and the sample. One that took long is repeated that much less often, to leave room for catching up.
 func (tr *Tracker) pollAgain() {
 	now := tr.node.Now()
 	due := slices.DeleteFunc(slices.Clone(tr.heads.Rows()), func(r *peers.Row) bool {
@@ -57,7 +57,7 @@ func (tr *Tracker) pollAgain() {
 	slices.SortStableFunc(due, func(a, b *peers.Row) int { return cmp.Compare(a.Asked, b.Asked) })
 	var asked [2]int
 	for _, r := range due {
-		if kind := log.One(tr.counts(r)); asked[kind] < 2*log.Panel || tr.memory.Juror(r) {
+		if kind := log.One(tr.counts(r)); asked[kind] < 2*log.Panel || tr.memory.Sampled(r) {
 			asked[kind]++
 			tr.heads.Ask(r.Peer, false)
 		}
@@ -100,7 +100,7 @@ func (tr *Tracker) enrol() (allKnown bool) {
 
 // enrolLatecomers gives a row to those of some peers that have none. Catching up can outlast every earlier session,
 // and the node must still know at the end whether it is behind. Once it has caught up, each new row could prolong
-// the start, so it makes one only if no peer has a say.
+// the initial sync, so it makes one only if no peer has a say.
 func (tr *Tracker) enrolLatecomers(chosen []*peer.Peer) {
 	catchingUp := tr.phase() < log.Finishing
 	if !catchingUp && tr.heads.Count((*peers.Row).HasSay) > 0 {
@@ -115,7 +115,7 @@ func (tr *Tracker) enrolLatecomers(chosen []*peer.Peer) {
 	}
 }
 
-// admitLatecomers has the start wait for what its latecomers have named, as for any first answer. They have been
+// admitLatecomers has the initial sync wait for what its latecomers have named, as for any first answer. They have been
 // asked for it since they answered, so the time in which they have served nothing counts.
 func (tr *Tracker) admitLatecomers() {
 	s := tr.start
@@ -161,7 +161,7 @@ func (tr *Tracker) askEnrolled() {
 	}
 }
 
-// roomToAsk returns how many more peers a start may ask now. With many producers, each peer that is ahead
+// roomToAsk returns how many more peers an initial sync may ask now. With many producers, each peer that is ahead
 // sends many heads, so the node first catches up with a few. The others then have little to say.
 func (tr *Tracker) roomToAsk() int {
 	s := tr.start
@@ -183,5 +183,5 @@ func (tr *Tracker) roomToAsk() int {
 	return len(tr.heads.Rows())
 }
 
-// counts reports whether a row counts towards the quorum of the start.
+// counts reports whether a row counts towards the quorum of the initial sync.
 func (tr *Tracker) counts(r *peers.Row) bool { return r.Complete && !tr.start.unmet[r] }

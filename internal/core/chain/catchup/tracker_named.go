@@ -11,11 +11,11 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
-// This file says which of the blocks that peers have named a start waits for.
+// This file says which of the blocks that peers have named an initial sync waits for.
 
 const (
 	// A block whose header comes within lateHeaders after the wait for answers is waited for, whatever age it is given.
-	// Longer makes each start take longer on a chain whose blocks overlap.
+	// Longer makes each initial sync take longer on a chain whose blocks overlap.
 	lateHeaders = 2 * time.Second
 )
 
@@ -85,7 +85,7 @@ func (tr *Tracker) proveNamed() {
 	}
 }
 
-// expectNamed has a start wait for what a peer's first answer names. Those that come after the wait for answers share
+// expectNamed has an initial sync wait for what a peer's first answer names. Those that come after the wait for answers share
 // one further wait, and after that only a chosen peer gets its own. Strangers could otherwise take turns without end.
 func (tr *Tracker) expectNamed(first *peers.Row, now env.Time) {
 	switch s := tr.start; {
@@ -123,7 +123,7 @@ func (tr *Tracker) cameWhileCatchingUp(w *Want) bool {
 }
 
 // getsOwnTime reports whether a block gets a wait for service from its header on. A stream of new headers
-// must not keep the start open, so that ends soon after the wait for answers, and for a holder that serves nothing.
+// must not keep the initial sync open, so that ends soon after the wait for answers, and for a holder that serves nothing.
 // A pushed block gets it only once it is overdue, or the chain's own progress would keep a false claim alive.
 func (tr *Tracker) getsOwnTime(w *Want) bool {
 	s, now := tr.start, tr.node.Now()

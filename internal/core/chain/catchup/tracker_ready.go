@@ -52,7 +52,7 @@ func (tr *Tracker) Why() Reason {
 		return reasonFor(tr.phase())
 	case len(tr.node.Contacts()) == 0 && tr.phase() < log.Waiting:
 		return NoPeers
-	case (tr.phase() == log.Polling || tr.amongOutnumbered()) && tr.startCause() != CutOff && tr.node.Now()-s.since > log.FreshFor:
+	case (tr.phase() == log.Polling || tr.amongMinority()) && tr.startCause() != CutOff && tr.node.Now()-s.since > log.FreshFor:
 		return NoQuorum
 	case slices.ContainsFunc(tr.heads.Claimed(), func(l *log.Log) bool { return tr.wants.Owes(l, 0, log.MaxSeq) }) && !s.watchdog.Stalled(tr.node.Now()):
 		return Behind
@@ -65,7 +65,7 @@ func (tr *Tracker) Why() Reason {
 	}
 }
 
-// startCause returns why the start began. Being cut off is over once a peer other than a private one answers.
+// startCause returns why the initial sync began. Being cut off is over once a peer other than a private one answers.
 func (tr *Tracker) startCause() Reason {
 	answers := func(r *peers.Row) bool {
 		return r.Fresh(tr.node.Now()) && !slices.Contains(tr.node.PrivatePeers, r.Peer.Key)
@@ -85,7 +85,7 @@ func (tr *Tracker) noteUnready(why Reason) {
 	}
 }
 
-// NoticeSleep begins a start at once if the node has slept, so that it misses nothing that arrives before the next tick.
+// NoticeSleep begins an initial sync at once if the node has slept, so that it misses nothing that arrives before the next tick.
 func (tr *Tracker) NoticeSleep() {
 	if tr.sync.Asleep() {
 		tr.WatchReadiness()
@@ -117,7 +117,7 @@ func (tr *Tracker) WatchReadiness() {
 	}
 }
 
-// noteTouch notes that a contact or a trusted node has been heard lately. In a start any peer that it asks will do, since
+// noteTouch notes that a contact or a trusted node has been heard lately. In an initial sync any peer that it asks will do, since
 // those that make its quorum may not be contacts yet.
 func (tr *Tracker) noteTouch() {
 	now := tr.node.Now()
@@ -145,7 +145,7 @@ func (tr *Tracker) hasSeveralPeers() bool {
 	return len(tr.memory.Others()) >= log.Several || tr.node.Table.BehindSentries()
 }
 
-// Review ends the start if it can, or else looks for a lapse.
+// Review ends the initial sync if it can, or else looks for a lapse.
 func (tr *Tracker) Review() {
 	if tr.sync.Starting() {
 		tr.reviewStart()
@@ -175,7 +175,7 @@ func (tr *Tracker) WithdrawForce() {
 	}
 }
 
-// StartAgain has a start forget what peers have said, and ask them all again.
+// StartAgain has an initial sync forget what peers have said, and ask them all again.
 func (tr *Tracker) StartAgain() { tr.BeginStart(tr.start.cause) }
 
 // ListsChanged notes that the lists of producers have.

@@ -10,7 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
-// This file picks the one producer that a start does not wait for.
+// This file picks the one producer that an initial sync does not wait for.
 
 const (
 	// Of one of several active producers, a backlog whose headers add up to more than spareBacklog bytes is not waited for,
@@ -20,7 +20,7 @@ const (
 	spareAfter = time.Minute
 )
 
-// sparing is the one producer that a start does not wait for, if log is set.
+// sparing is the one producer that an initial sync does not wait for, if log is set.
 type sparing struct {
 	log *log.Log
 	// deferred says that the application keeps deferring its blocks. Otherwise its backlog is large.
@@ -88,7 +88,7 @@ func (tr *Tracker) onlyDeferred(l *log.Log, cl *peers.Claim) bool {
 	return tr.start.advanced <= since && tr.pursuer.OnlyDeferred(l, cl, since)
 }
 
-// spares reports whether the start does without a block for its producer's sake.
+// spares reports whether the initial sync does without a block for its producer's sake.
 func (tr *Tracker) spares(w *Want) bool {
 	spared := tr.start.spared
 	return w.Log == spared.log && (!spared.deferred || w.Deferred || tr.wants.Yields(w)) || tr.limiter.Greedy(w.Log)

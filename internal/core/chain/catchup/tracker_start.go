@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// After a pause of under briefPause, a node may go on among outnumbered peers, as it would have without the pause.
+	// After a pause of under briefPause, a node may go on among minority peers, as it would have without the pause.
 	briefPause = 15 * time.Second
-	// A running node of a small network calls a silent bootstrap address within firstCall. Longer delays each start of a network of one.
+	// A running node of a small network calls a silent bootstrap address within firstCall. Longer delays each initial sync of a network of one.
 	firstCall = 3 * time.Second
-	// manyClaims is the number of open claims from which a start asks only a panel, until it has caught up with that.
+	// manyClaims is the number of open claims from which an initial sync asks only a panel, until it has caught up with that.
 	manyClaims = 4096
 )
 
@@ -34,11 +34,11 @@ type start struct {
 	forced bool // the operator has said not to wait
 	// interrupted says that it follows one that had not ended, which may have known of more peers.
 	interrupted bool
-	// resumes says that the node was running until a moment before, so that outnumbered peers can tell it no less than it knew.
+	// resumes says that the node was running until a moment before, so that minority peers can tell it no less than it knew.
 	resumes bool
-	// doubts says that an earlier start has found its peers outnumbered, so that this one hears its jury first.
+	// doubts says that an earlier initial sync has found its peers in a minority, so that this one hears its sample first.
 	doubts bool
-	// keptStore says that the store is from an earlier start, so the disk was not lost.
+	// keptStore says that the store is from an earlier initial sync, so the disk was not lost.
 	keptStore bool
 
 	reviewed env.Time
@@ -61,12 +61,12 @@ type start struct {
 	recalled   map[*peers.Row]bool // those whose sessions have ended, and whose peers are being dialed again
 	latecomers map[*peers.Row]lateness
 	expected   map[ident.Key]bool // the trusted nodes whose relayed answers have had their wait for service
-	// settled is the rows that have counted since the wait for answers ended. What they name later holds the start only until
+	// settled is the rows that have counted since the wait for answers ended. What they name later holds the initial sync only until
 	// its headers show its age, and in the phase Finishing not at all. Nodes that start together would else chase each other's heads for as long as blocks overlap.
 	settled map[*peers.Row]bool
 }
 
-// lateness marks a peer that a start met after its wait for answers. It waits for what the peer names only
+// lateness marks a peer that an initial sync met after its wait for answers. It waits for what the peer names only
 // once it has caught up with the others, or a stream of newcomers could keep it from ending.
 type lateness uint8
 
@@ -108,7 +108,7 @@ func (tr *Tracker) BeginStart(cause Reason) {
 	tr.node.ReviewWithin(0)
 }
 
-// reviewStart asks the peers that are due, and takes the start as far as their answers allow.
+// reviewStart asks the peers that are due, and takes the initial sync as far as their answers allow.
 func (tr *Tracker) reviewStart() {
 	s, now := tr.start, tr.node.Now()
 	if s.forced {
@@ -121,7 +121,7 @@ func (tr *Tracker) reviewStart() {
 	tr.noteTouch()
 	tr.askEnrolled()
 	if !s.resumes && !tr.heads.MostListed(complete) && (s.doubts || tr.sync.Reached(log.Sampling) <= now-log.TickEvery) { // most starts have a majority by then
-		tr.memory.SeatJury(complete)
+		tr.memory.DrawSample(complete)
 	}
 	tr.reviewInformed()
 	waitsForPeers, waitsForRoom := tr.reviewNamed()
@@ -144,7 +144,7 @@ func (tr *Tracker) reviewStart() {
 	}
 }
 
-// heardEnough is the first two conditions of a start's end. allKnown says that no more peers are to come.
+// heardEnough is the first two conditions of an initial sync's end. allKnown says that no more peers are to come.
 func (tr *Tracker) heardEnough(allKnown bool) bool {
 	nobodyMissing := allKnown && !tr.start.interrupted && !tr.awaitsCallers() && !tr.memory.AwaitsUnlocated() && tr.trustedHaveAnswered()
 	allAnswered := nobodyMissing && tr.heads.Count(complete) == len(tr.heads.Rows())
@@ -158,15 +158,15 @@ func (tr *Tracker) stillServed(named bool) bool {
 }
 
 // concludeStart runs while those conditions hold. It begins again if the answers no longer stand for the network.
-// Otherwise, once the store is ready too, it goes on to the phase Finishing, or ends the start.
+// Otherwise, once the store is ready too, it goes on to the phase Finishing, or ends the initial sync.
 func (tr *Tracker) concludeStart() {
 	switch now := tr.node.Now(); {
-	case tr.amongOutnumbered(): // before the node remembers its peers, or they would be most of those that its next start knows
+	case tr.amongMinority(): // before the node remembers its peers, or they would be most of those that its next initial sync knows
 		tr.StartAgain() // they have found that out since they made the quorum
 		tr.start.doubts = true
-	case tr.cutOff() || tr.deserted() && tr.memory.LastCallBefore(now-cutOffAfter):
+	case tr.cutOff() || tr.deserted() && tr.memory.FinalCheckBefore(now-cutOffAfter):
 		tr.BeginStart(CutOff) // the answers are too old to be ready on
-	case tr.restsOnOthers() && tr.memory.AwaitsLastCall() || tr.deserted() || !tr.storeAllowsEnd():
+	case tr.restsOnOthers() && tr.memory.AwaitsFinalCheck() || tr.deserted() || !tr.storeAllowsEnd():
 	case tr.phase() == log.Waiting && tr.sync.WaitOver(now):
 		tr.sync.Advance(log.CaughtUp)
 		tr.admitLatecomers()
@@ -176,19 +176,19 @@ func (tr *Tracker) concludeStart() {
 	}
 }
 
-// restsOnOthers reports whether the start has no majority of its own, and so must hear that its ready peers are still in touch.
+// restsOnOthers reports whether the initial sync has no majority of its own, and so must hear that its ready peers are still in touch.
 func (tr *Tracker) restsOnOthers() bool {
-	return !tr.start.resumes && (tr.memory.AwaitsJury() || tr.node.Table.BehindSentries()) && !tr.heads.MostListed(complete)
+	return !tr.start.resumes && (tr.memory.AwaitsSample() || tr.node.Table.BehindSentries()) && !tr.heads.MostListed(complete)
 }
 
-// deserted reports whether such a start has no ready peer left to ask. It waits for one as long as a running node would.
+// deserted reports whether such an initial sync has no ready peer left to ask. It waits for one as long as a running node would.
 func (tr *Tracker) deserted() bool {
 	return tr.restsOnOthers() && tr.hasSeveralPeers() && tr.heads.Count((*peers.Row).Vouches) == 0
 }
 
 func complete(r *peers.Row) bool { return r.Complete }
 
-// quorum reports whether some rows are enough for the start. Most of the listed nodes are no minority, so they need no jury.
+// quorum reports whether some rows are enough for the initial sync. Most of the listed nodes are no minority, so they need no sample.
 func (tr *Tracker) quorum(has func(*peers.Row) bool) bool {
 	switch {
 	case tr.heads.MostListed(has):
@@ -199,8 +199,8 @@ func (tr *Tracker) quorum(has func(*peers.Row) bool) bool {
 	return tr.memory.SureQuorum(has, tr.start.doubts)
 }
 
-// amongOutnumbered reports whether the answers would be a quorum, if some of the peers were not outnumbered.
-func (tr *Tracker) amongOutnumbered() bool { return tr.memory.Quorum(complete) && !tr.quorum(complete) }
+// amongMinority reports whether the answers would be a quorum, if some of the peers were not in a minority.
+func (tr *Tracker) amongMinority() bool { return tr.memory.Quorum(complete) && !tr.quorum(complete) }
 
 // awaitsCallers reports whether holders may know this node's address, while nothing would tell it of theirs. It
 // remembers nobody, and cannot tell a new network from a lost disk. Ready peers name the rest of a running
@@ -275,7 +275,7 @@ func (tr *Tracker) storeAllowsEnd() bool {
 	if !tr.node.Store.Begun() || tr.saver.Backlogged() || tr.unreadHoldsStart() {
 		return false
 	}
-	// A first memory must say whether the node counts itself, or its next start could need one answer too many.
+	// A first memory must say whether the node counts itself, or its next initial sync could need one answer too many.
 	// The check that tells is waited for like a peer's answer.
 	s := tr.start
 	firstMemory := len(tr.node.Store.Peers()) == 0 && len(tr.node.Contacts()) > 0
@@ -323,14 +323,14 @@ func (tr *Tracker) logStart() {
 		"phase", tr.phase().String(), "open_claims", s.open, "awaited", tr.wants.Len(), "stalled", s.watchdog.Stalled(tr.node.Now()))
 }
 
-// unreadHoldsStart reports whether the start has to wait for a part of the store that cannot be read. The node may
+// unreadHoldsStart reports whether the initial sync has to wait for a part of the store that cannot be read. The node may
 // have signed blocks there that no peer has. With no confirmations it cannot count on its peers for any block.
 func (tr *Tracker) unreadHoldsStart() bool {
 	signs := len(tr.node.ListedKeys()) > 0
 	return tr.sync.Starting() && !tr.start.forced && (signs || tr.node.Network.Confirmations == 0) && tr.node.Store.Stats().Blind
 }
 
-// MayReview reports whether a review may begin now, and if not, asks for a later one. A start's table has
+// MayReview reports whether a review may begin now, and if not, asks for a later one. An initial sync's table has
 // every peer in it, so a node that lags reviews it no more often than its turns come.
 func (tr *Tracker) MayReview() bool {
 	s, now := tr.start, tr.node.Now()

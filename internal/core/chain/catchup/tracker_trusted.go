@@ -8,10 +8,10 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 )
 
-// This file is what a start makes of trusted nodes, beyond giving each a row.
+// This file is what an initial sync makes of trusted nodes, beyond giving each a row.
 
 // earlyWait is the part of the wait for the other peers that passes while blocks are withheld for the trusted nodes' seals.
-// No answer that names those can count until then, and the start would wait twice for the same silent nodes.
+// No answer that names those can count until then, and the initial sync would wait twice for the same silent nodes.
 type earlyWait struct {
 	quorum       map[*peers.Row]bool // the rows that had answered when it began, or nil
 	since, until env.Time
@@ -63,11 +63,11 @@ func (tr *Tracker) reviewRelayed() (waits bool) {
 }
 
 // trustedHaveAnswered reports whether no trusted node is left to wait for. Behind sentries, they do not stand in for the
-// errand on which a sentry asks the recorders of the node's keys.
+// key query on which a sentry asks the recorders of the node's keys.
 func (tr *Tracker) trustedHaveAnswered() bool {
 	keys := tr.node.TrustedKeys()
-	errandDone := !tr.node.Table.BehindSentries() || tr.memory.Quorum(complete)
-	return len(keys) == 0 || errandDone && tr.heads.AllAnswered(keys)
+	keyQueryDone := !tr.node.Table.BehindSentries() || tr.memory.Quorum(complete)
+	return len(keys) == 0 || keyQueryDone && tr.heads.AllAnswered(keys)
 }
 
 // listedReplicas counts the listed nodes, other than a producer, that claim blocks of it which this one lacks, and those

@@ -51,7 +51,7 @@ type announcement struct {
 	announcers []*peer.Peer
 	describes  *ask.Series
 	asked      int
-	// HeldUntil is how long a start waits for its header: a ref does not show whether the block is an old one.
+	// HeldUntil is how long an initial sync waits for its header: a ref does not show whether the block is an old one.
 	heldUntil env.Time
 	trace     latency.Trace
 }
@@ -161,7 +161,7 @@ func (ws *Wants) withholdsHeader(p *peer.Peer) bool {
 	})
 }
 
-// AwaitsHeaders reports whether a start still waits for the header of an announced block.
+// AwaitsHeaders reports whether an initial sync still waits for the header of an announced block.
 func (ws *Wants) AwaitsHeaders() bool {
 	return slices.ContainsFunc(ws.announcements.order, func(r *announcement) bool { return ws.node.Now() < r.heldUntil })
 }

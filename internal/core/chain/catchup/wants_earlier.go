@@ -20,7 +20,7 @@ func (ws *Wants) MayPredateRun(h *block.Header) bool {
 }
 
 // noteEarlier notes a new header that may be from before this run: by its age, because a peer named it
-// in the start, or because too few peers have answered yet to tell.
+// in the initial sync, or because too few peers have answered yet to tell.
 func (ws *Wants) noteEarlier(w *Want) {
 	if w.Published() < ws.node.Started || ws.progress.StartSuspectsOld(w.Log, w.Header.Seq) {
 		ws.backlogs.Of(w.Log).earlier = max(ws.backlogs.Of(w.Log).earlier, w.Header.Seq)
@@ -28,7 +28,7 @@ func (ws *Wants) noteEarlier(w *Want) {
 }
 
 // UnsavedPushes returns a change that records the pushed blocks which are slow to arrive, or nil if there is none.
-// No peer may name such a block in the next start. One that arrives in time needs no record, which saves a sync.
+// No peer may name such a block in the next initial sync. One that arrives in time needs no record, which saves a sync.
 func (ws *Wants) UnsavedPushes() func() error {
 	if ws.saver.Failing() {
 		return nil

@@ -24,7 +24,7 @@ type judgedHint struct {
 	verdict judge.Verdict
 }
 
-// screenHint ends the wait of a start that has taken a hint's shreds for a block's.
+// screenHint ends the wait of an initial sync that has taken a hint's shreds for a block's.
 func (ws *Wants) screenHint(h *block.Header) {
 	if r := ws.announcements.byRef[h.Ref()]; r != nil {
 		r.heldUntil = 0

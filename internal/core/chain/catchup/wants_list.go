@@ -129,7 +129,7 @@ func (ws *Wants) keptOut(l *log.Log, h *block.Header, age, downtime time.Duratio
 		return false, false
 	}
 	if cause := ws.refusal(l, h, age); cause != "" {
-		// A block that is sought for a stream may wait for the search below it, and that for the end of a start.
+		// A block that is sought for a stream may wait for the search below it, and that for the end of an initial sync.
 		sought := ws.logs.LowestNeeded(l) <= h.Seq && h.Seq < l.Base
 		return cause == "drop_block_too_many_awaited" && !sought, false
 	}

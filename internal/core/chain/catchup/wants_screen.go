@@ -6,7 +6,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// Screen takes note of a message before anything can turn it away. A start waits for the blocks that any message names.
+// Screen takes note of a message before anything can turn it away. An initial sync waits for the blocks that any message names.
 func (ws *Wants) Screen(from *peer.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Shred:

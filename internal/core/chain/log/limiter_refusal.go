@@ -38,7 +38,7 @@ func (lm *Limiter) LimitOf(l *Log) Limit {
 func (lm *Limiter) Greedy(l *Log) bool {
 	limit := lm.LimitOf(l)
 	if limit == OverRate && lm.node.Sync.Starting() && lm.inBacklog(l, l.Through+1) {
-		return false // the limit does not keep that block out, so the start waits for it
+		return false // the limit does not keep that block out, so the initial sync waits for it
 	}
 	if limit == OverShare && lm.node.Sync.Starting() && lm.node.Now() < lm.rests.Of(l).growsUntil {
 		return false // its blocks may yet turn out to fit

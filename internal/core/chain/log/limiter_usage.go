@@ -15,7 +15,7 @@ const (
 	// bunches blocks up.
 	OwnBurst  = 4 * time.Second
 	LiveBurst = 10 * time.Second
-	// replayedBlocks bounds the held blocks from which a start works out what a producer had used.
+	// replayedBlocks bounds the held blocks from which an initial sync works out what a producer had used.
 	replayedBlocks = 4096
 	// limitedFor is how long a producer counts as limited after a refusal. It outlasts the pauses
 	// between a node's attempts, or readiness would come and go.

@@ -2,7 +2,7 @@ package log
 
 import "fmt"
 
-// Phase is how far the node has come in catching up. The first five make up a start, which is the initial
+// Phase is how far the node has come in catching up. The first five make up an initial sync, which is the initial
 // sync after the node begins to run, wakes or was cut off. In the last three the node is running.
 //
 //	     Restarted, from any phase
@@ -62,7 +62,7 @@ const (
 	DiskFailed                  // it cannot save
 )
 
-// Starting reports whether a phase is part of a start.
+// Starting reports whether a phase is part of an initial sync.
 func (p Phase) Starting() bool { return p < Ready }
 
 // Next is the transition function. It reports false if the event cannot happen in the phase.

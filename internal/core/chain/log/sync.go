@@ -6,7 +6,7 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 )
 
-// Sync is the node's Phase, and the times of its present start. Every part reads it, and only catchup.Tracker changes it.
+// Sync is the node's Phase, and the times of its present initial sync. Every part reads it, and only catchup.Tracker changes it.
 type Sync struct {
 	env     *env.Env
 	phase   Phase
@@ -36,16 +36,16 @@ func (s *Sync) Advance(e Event) {
 	}
 }
 
-// Reached returns when the present start came to one of its phases, or Never.
+// Reached returns when the present initial sync came to one of its phases, or Never.
 func (s *Sync) Reached(p Phase) env.Time { return s.reached[p] }
 
 // WaitFrom moves the time from which the phase Waiting counts.
 func (s *Sync) WaitFrom(at env.Time) { s.reached[Waiting] = at }
 
-// StartID returns the number by which a sentry tells the present start from the next. It is never zero.
+// StartID returns the number by which a sentry tells the present initial sync from the next. It is never zero.
 func (s *Sync) StartID() uint32 { return s.id }
 
-// Starting reports whether a start is under way.
+// Starting reports whether an initial sync is under way.
 func (s *Sync) Starting() bool { return s.phase.Starting() }
 
 // Informed reports whether enough peers have answered for the table of heads to stand for the network.
@@ -54,7 +54,7 @@ func (s *Sync) Informed() bool { return s.phase >= Fetching }
 // Ready reports whether the node has checked its heads with its peers and caught up.
 func (s *Sync) Ready() bool { return s.phase == Ready && !s.Asleep() }
 
-// Asleep reports whether the node has stood still, and has not begun a start for that yet.
+// Asleep reports whether the node has stood still, and has not begun an initial sync for that yet.
 func (s *Sync) Asleep() bool { return s.env.LastSuspend().Number != s.suspend }
 
 // NoteAwake ends that.
@@ -66,7 +66,7 @@ func (s *Sync) Located() bool { return s.located }
 // NoteLocated notes that they have.
 func (s *Sync) NoteLocated() { s.located = true }
 
-// WaitOver reports whether, at some time, the start no longer waited for peers that had not answered.
+// WaitOver reports whether, at some time, the initial sync no longer waited for peers that had not answered.
 func (s *Sync) WaitOver(at env.Time) bool {
 	return s.phase >= Waiting && at-s.reached[Waiting] >= AnswerWait
 }
@@ -74,13 +74,13 @@ func (s *Sync) WaitOver(at env.Time) bool {
 // AwaitsAnswers reports whether the node is starting, and at some time still waited for peers to answer.
 func (s *Sync) AwaitsAnswers(at env.Time) bool { return s.Starting() && !s.WaitOver(at) }
 
-// AwaitsRef reports whether a start waits for a block that is announced now, since it may have been published earlier.
-// Refs can prolong a start by one ServiceWindow after the wait. One that comes in that time counts if it is marked late.
+// AwaitsRef reports whether an initial sync waits for a block that is announced now, since it may have been published earlier.
+// Refs can prolong an initial sync by one ServiceWindow after the wait. One that comes in that time counts if it is marked late.
 func (s *Sync) AwaitsRef(late bool) bool {
 	return s.AwaitsAnswers(s.env.Now()) || late && s.AwaitsAnswers(s.env.Now()-ServiceWindow)
 }
 
-// LongAnswered reports whether the answers in the present start have made a quorum for AnswerWait.
+// LongAnswered reports whether the answers in the present initial sync have made a quorum for AnswerWait.
 func (s *Sync) LongAnswered() bool {
 	return s.phase >= Sampling && s.env.Now()-s.reached[Sampling] >= AnswerWait
 }

@@ -24,7 +24,7 @@ const (
 	// FreshFor is how long an answer stands for what a peer holds now.
 	FreshFor = 3 * time.Second
 	// AnswerWait is how long the other peers are waited for once there is a quorum. Longer finds more
-	// holders behind bad links, and makes one dead address delay each start for longer.
+	// holders behind bad links, and makes one dead address delay each initial sync for longer.
 	AnswerWait = 5 * time.Second
 	// GoneAfter is how long a peer must have been silent before blocks are given up without its answer.
 	// Longer covers slower restarts, and delays each gap for as long as a dead node is remembered.
@@ -33,7 +33,7 @@ const (
 	StaleAfter = time.Minute
 	// Holders have stopped serving when less than LeastRate bytes a second have come for ServiceWindow.
 	// The rate is half of the trickle that every node may send. A longer window rides out worse links,
-	// and lets a false claim delay each start for longer.
+	// and lets a false claim delay each initial sync for longer.
 	LeastRate     = 32 << 10
 	ServiceWindow = 5 * time.Second
 	// Panel is how many peers a node compares itself with while it catches up, and how many it asks each

@@ -41,7 +41,7 @@ type Claim struct {
 	Strikes   int
 	// Served is when the peer last named a block to fetch. Blocks that were awaited by then keep the claim open.
 	Served env.Time
-	// HeldUntil is how long a start waits for the headers of blocks that the peer's latest answers have added.
+	// HeldUntil is how long an initial sync waits for the headers of blocks that the peer's latest answers have added.
 	HeldUntil env.Time
 	// EmptyAnswer says that the latest List left nothing out, and has so far brought nothing that the node takes.
 	EmptyAnswer bool

@@ -15,7 +15,7 @@ import (
 
 const (
 	// A peer is silent once it has left a Digest unanswered digestTries times, and has no fresh answer.
-	// More tries miss fewer holders on a lossy link, and make a dead contact delay each start for longer.
+	// More tries miss fewer holders on a lossy link, and make a dead contact delay each initial sync for longer.
 	digestTries = 4
 	// DigestWindow is how many Digests one peer has to answer at a time.
 	DigestWindow = 4
@@ -28,7 +28,7 @@ const (
 	trustedPoll = 3 * time.Second
 	// crowdedClaims is the size of the table from which no further peer is asked for the first time, while its claims are served.
 	crowdedClaims = 200_000
-	// maxStartRows is the size of the table from which a start forgets the peers that are gone.
+	// maxStartRows is the size of the table from which an initial sync forgets the peers that are gone.
 	maxStartRows = 8192
 )
 
@@ -48,7 +48,7 @@ func (tb *Table) Ask(p *peer.Peer, chosen bool) {
 	}
 	// A silent peer is asked with the same nonces, or on a slow link every answer would come too late.
 	if now := tb.node.Now(); r.State != Silent || now-r.Began > longestExchange {
-		r.Began, r.unready, r.hint, r.trails, r.doubt = now, false, false, true, tb.memory.Juror(r)
+		r.Began, r.unready, r.hint, r.trails, r.doubt = now, false, false, true, tb.memory.Sampled(r)
 		r.queries = append(r.queries[:0], query{nonce: tb.node.Env.Rand.Uint32()})
 	}
 
@@ -74,8 +74,8 @@ func (tb *Table) sendQuery(r *Row, q query) *ask.Pending {
 			all := tb.node.Sync.Starting() || tb.node.Now() < max(tb.kept, tb.compareAll)
 			sums := tb.logs.SumsOf(q.names, all, q.nonce)
 			tb.node.Uplink.Send(r.Peer, wire.Control, &wire.Digest{
-				Nonce: q.nonce, Range: q.names, All: all, Sums: tb.withSkips(q.names, sums), Errand: tb.keys.ErrandOf(), Doubt: r.doubt,
-				WithinMillis: uint16(tb.memory.LastCallFor(r).Milliseconds()),
+				Nonce: q.nonce, Range: q.names, All: all, Sums: tb.withSkips(q.names, sums), KeyQuery: tb.keys.KeyQuery(), Doubt: r.doubt,
+				WithinMillis: uint16(tb.memory.FinalCheckFor(r).Milliseconds()),
 			})
 		},
 		Answer: func(m *wire.Heads) ask.Outcome { return ask.CompleteIf(m.Nonce == q.nonce) },
@@ -112,9 +112,9 @@ func (tb *Table) TakeAnswer(from *peer.Peer, m *wire.Heads) (_ Answer, awaited b
 	names := r.queries[at].names
 	r.queries = slices.Delete(r.queries, at, at+1)
 	r.State, r.Heard, r.unready, r.hint = Asking, tb.node.Now(), r.unready || !m.Ready, r.hint || tb.logs.Ahead(names, m)
-	r.Blind, r.inTouch = m.Blind, m.Ready || m.OnErrand
-	from.Unready = (!r.inTouch || m.NotSaving) && !tb.node.Sync.Starting() // a start asks all trusted nodes anyway
-	r.PeersLost, r.Outnumbered, r.Unsure = m.PeersLost, m.Outnumbered, m.Unsure
+	r.Blind, r.inTouch = m.Blind, m.Ready || m.Querying
+	from.Unready = (!r.inTouch || m.NotSaving) && !tb.node.Sync.Starting() // an initial sync asks all trusted nodes anyway
+	r.PeersLost, r.InMinority, r.Unsure = m.PeersLost, m.InMinority, m.Unsure
 	r.trails = r.trails && m.Trails && bits.OnesCount16(m.Split) <= 1 // of more parts, split may compare only one
 	return Answer{m, r, names}, true
 }
@@ -197,8 +197,8 @@ func (tb *Table) withSkips(names ident.Subtree, sums [wire.Parts]uint32) [wire.P
 	return sums
 }
 
-// BlindTo reports whether a private peer's errand names a key that this node does not list, and so knows nothing of.
-func (tb *Table) BlindTo(m *wire.Errand) bool {
+// BlindTo reports whether a private peer's key query names a key that this node does not list, and so knows nothing of.
+func (tb *Table) BlindTo(m *wire.KeyQuery) bool {
 	return m != nil && m.Start != 0 && slices.ContainsFunc(m.Producers, func(name wire.Producer) bool {
 		key, listed := tb.logs.Listed(name)
 		return !listed || !tb.node.Network.IsProducer(key)

@@ -121,7 +121,7 @@ func (tb *Table) OtherHolder(l *log.Log, seq uint64, not ident.Key) *peer.Peer {
 	return tb.node.Pick(holders)
 }
 
-// StartHeardAll reports whether the present start has tried every peer that it waits for.
+// StartHeardAll reports whether the present initial sync has tried every peer that it waits for.
 func (tb *Table) StartHeardAll() bool {
 	return tb.node.Sync.WaitOver(tb.node.Now()) || tb.node.Table.Joined() && tb.Count((*Row).Untried) == 0
 }

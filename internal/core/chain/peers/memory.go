@@ -75,16 +75,16 @@ func (mem *Memory) provenReachable() bool {
 }
 
 // countsItself reports whether the node is in its own memory, and nothing has contradicted the proof that put it there.
-// Proof that comes during a start is not enough: the others may not remember the node, and few are up to test it.
+// Proof that comes during an initial sync is not enough: the others may not remember the node, and few are up to test it.
 func (mem *Memory) countsItself() bool {
 	stands := (mem.node.Table.Dialable(nil) || mem.node.Table.Untested()) && !mem.node.Table.Disproved()
 	return mem.self && (stands || mem.provenReachable())
 }
 
-// Recall reads what the node remembers, at the beginning of a start. Only what is on disk counts, so a sleep is like a restart.
+// Recall reads what the node remembers, at the beginning of an initial sync. Only what is on disk counts, so a sleep is like a restart.
 func (mem *Memory) Recall() {
-	mem.revised = -rememberEvery // the start ends with a revision
-	mem.jury, mem.hadMajority, mem.lastCall = nil, false, 0
+	mem.revised = -rememberEvery // the initial sync ends with a revision
+	mem.sample, mem.hadMajority, mem.finalCheck = nil, false, 0
 	mem.takeMemory(mem.node.Store.Peers())
 	if len(mem.others) > 0 {
 		return

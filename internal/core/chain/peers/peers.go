@@ -9,7 +9,7 @@
 //   - Nothing is believed of a claim without a signed header and a body.
 //   - Only a row that this node chose has a say in a decision. The others can only offer blocks.
 //   - A quorum depends on answers alone, never on time.
-//   - A start counts only the peers that are on disk, so a sleep is like a restart.
+//   - An initial sync counts only the peers that are on disk, so a sleep is like a restart.
 package peers
 
 import (
@@ -51,8 +51,8 @@ type Table struct {
 
 // Keys is what the keys that sign here add to each Digest.
 type Keys interface {
-	// ErrandOf returns what it asks for besides heads, or nil.
-	ErrandOf() *wire.Errand
+	// KeyQuery returns what it asks for besides heads, or nil.
+	KeyQuery() *wire.KeyQuery
 	// OverdueKeys returns the producers whose heads peers are to tell, even if they have no more than this node.
 	OverdueKeys() []wire.Producer
 }

@@ -15,7 +15,7 @@ import (
 // OnHint asks a peer back that says that it has more.
 func (tb *Table) OnHint(from *peer.Peer) {
 	switch r := tb.Find(from); {
-	case tb.node.Sync.Starting() && (r == nil || r.State == Unasked): // the start decides whom it asks, and when
+	case tb.node.Sync.Starting() && (r == nil || r.State == Unasked): // the initial sync decides whom it asks, and when
 	case r != nil && tb.node.Now()-r.Asked < log.TickEvery/2:
 	case r == nil && tb.Count(func(r *Row) bool { return !r.Chosen }) >= maxHinted:
 		tb.node.Env.Count("drop_hint_too_many")
@@ -41,7 +41,7 @@ func (tb *Table) ReviewRows() {
 
 // Poll keeps a running node's table current. It runs each tick.
 func (tb *Table) Poll() {
-	tb.node.Store.NoteCutOff(tb.memory.Outnumbered(), tb.node.Now())
+	tb.node.Store.NoteCutOff(tb.memory.InMinority(), tb.node.Now())
 	if tb.node.Table.BehindSentries() && !slices.ContainsFunc(tb.node.Contacts(), tb.StandsForNetwork) {
 		tb.PollMore(len(tb.node.Contacts()), log.TickEvery/2) // one ready sentry keeps the node in touch
 	}

@@ -16,7 +16,7 @@ import (
 // Memory is the reachable nodes nearest to this one, which are the likeliest to be its contacts again.
 // A node whose store has none falls back on the addresses of its peers file, which have no keys.
 //
-// Invariant: a start ends only once the disk has them, and until the memory is full each newcomer is written at
+// Invariant: an initial sync ends only once the disk has them, and until the memory is full each newcomer is written at
 // once. A node that came back remembering few would take those few for the network.
 type Memory struct {
 	node  *log.Node
@@ -29,20 +29,20 @@ type Memory struct {
 	revised env.Time
 	unsaved []store.Peer // what the store is to be given, or nil
 
-	contacts    map[ident.Key]*contact
-	started     bool // the run's first start has ended
-	outnumbered bool // as of the last tick
-	waived      bool // by the operator, until that ends
+	contacts   map[ident.Key]*contact
+	started    bool // the run's first start has ended
+	inMinority bool // as of the last tick
+	waived     bool // by the operator, until that ends
 	// oneSided is when the node was last starting, or missed over a quarter of its contacts.
 	oneSided env.Time
 	// unsure says that too few contacts had just been heard, when a peer last doubted it.
 	unsure  bool
 	doubted env.Time
-	called  env.Time // when it last pinged them for a peer's last call
-	jury    []*Row
-	// lastCall is when the present start was first about to end on a jury's word, or zero.
-	lastCall env.Time
-	// hadMajority says that most have answered in the present start. The memory grows before that ends.
+	called  env.Time // when it last pinged them for a peer's final check
+	sample  []*Row
+	// finalCheck is when the present initial sync was first about to end on a sample's word, or zero.
+	finalCheck env.Time
+	// hadMajority says that most have answered in the present initial sync. The memory grows before that ends.
 	hadMajority bool
 
 	file      []netip.AddrPort // the addresses of the peers file, until the store has taken over

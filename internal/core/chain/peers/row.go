@@ -13,7 +13,7 @@ import (
 type RowState uint8
 
 const (
-	// Unasked: a start knows of the peer, and has yet to ask it.
+	// Unasked: an initial sync knows of the peer, and has yet to ask it.
 	Unasked RowState = iota
 	// Asking: Digests are unanswered, and are being repeated.
 	Asking
@@ -40,7 +40,7 @@ type Row struct {
 	Ready      bool     // the peer said so throughout that exchange
 	unready    bool     // it has said otherwise in the latest
 	Blind      bool     // it is a sentry that does not list all of this node's keys
-	inTouch    bool     // its latest answer says that it is ready, errands aside
+	inTouch    bool     // its latest answer says that it is ready, key queries aside
 	hint       bool     // it lacks something that this node has
 	ClaimCount int
 	lists      env.Bucket
@@ -49,9 +49,9 @@ type Row struct {
 	Complete bool
 	// PeersLost says that, by its latest answer, the peer's memory of its own peers is damaged.
 	PeersLost bool
-	// Outnumbered says that, by that answer, it may be on the small side of a partition.
-	Outnumbered bool
-	// Unsure says that, by that answer, it has not heard most of its contacts since a start's last call.
+	// InMinority says that, by that answer, it may be on the small side of a partition.
+	InMinority bool
+	// Unsure says that, by that answer, it has not heard most of its contacts since a start's final check.
 	Unsure bool
 	// SharesLag says that, by its latest exchange which was answered to the end, the peer has all that this node has and yet
 	// trails its own peers. So this node lacks what most of those have long held. trails is the peer's word throughout the latest.
@@ -123,7 +123,7 @@ func (tb *Table) Enter(p *peer.Peer) *Row {
 
 // StandsForNetwork reports whether hearing a peer shows that the node is in touch. It must have answered a poll lately,
 // since other datagrams do not say what the node has missed. A sentry that is not ready
-// may be cut off itself. A start needs a ready one anyway.
+// may be cut off itself. An initial sync needs a ready one anyway.
 func (tb *Table) StandsForNetwork(p *peer.Peer) bool {
 	if tb.node.Sync.Starting() {
 		return true

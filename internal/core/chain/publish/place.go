@@ -33,7 +33,7 @@ type place struct {
 	versionMissed env.Time
 }
 
-// ForgetPlaces runs at the beginning of a start. A draft that waits for a question about its key is refused, like any other.
+// ForgetPlaces runs at the beginning of an initial sync. A draft that waits for a question about its key is refused, like any other.
 func (ks *Keys) ForgetPlaces() {
 	for _, p := range ks.keys {
 		p.place = place{}
@@ -41,7 +41,7 @@ func (ks *Keys) ForgetPlaces() {
 	ks.resume.Within(0)
 }
 
-// TakePlaces runs at the end of a start, which has asked everybody about the keys that were listed when it began.
+// TakePlaces runs at the end of an initial sync, which has asked everybody about the keys that were listed when it began.
 func (ks *Keys) TakePlaces(forced bool) {
 	blind := ks.node.Table.BehindSentries() && !ks.memory.Quorum(func(r *peers.Row) bool { return r.Complete && !r.Blind })
 	for _, p := range ks.keys {
@@ -164,15 +164,15 @@ func (ks *Keys) signed(p *publisher, l *log.Log, d *draft) *block.Header {
 	return nil
 }
 
-// ErrandOf returns what the Digests of this node ask for besides heads, or nil.
-func (ks *Keys) ErrandOf() *wire.Errand {
+// KeyQuery returns what the Digests of this node ask for besides heads, or nil.
+func (ks *Keys) KeyQuery() *wire.KeyQuery {
 	var seeksBlock, seeksNumber, unfollowed bool
 	for _, p := range ks.keys {
 		seeksBlock = seeksBlock || p.place.hole.inQuestion() || p.place.versionMissed != 0
 		seeksNumber = seeksNumber || p.place.askedAt != 0
 		unfollowed = unfollowed || p.place.unfollowed
 	}
-	m := new(wire.Errand)
+	m := new(wire.KeyQuery)
 	switch {
 	case ks.node.Table.BehindSentries() && ks.node.Sync.Starting():
 		m.Start = ks.node.Sync.StartID()

@@ -9,9 +9,9 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// errand is a sentry's asking of others for a private peer that starts or lacks a block, and can reach nobody else.
+// keyQuery is a sentry's asking of others for a private peer that starts or lacks a block, and can reach nobody else.
 // Until it is done, the sentry tells that peer that it is not ready.
-type errand struct {
+type keyQuery struct {
 	start         uint32 // the peer's
 	blocks, blind bool
 	since         env.Time
@@ -26,15 +26,15 @@ func (rec *Records) trackForPrivatePeer(key ident.Key) bool {
 	return rec.node.Tracks(key)
 }
 
-// RunErrand takes a ready sentry's errand one step on, and reports whether it is done. The peer repeats
+// RunKeyQuery takes a ready sentry's key query one step on, and reports whether it is done. The peer repeats
 // its Digest until then.
-func (rec *Records) RunErrand(from *peer.Peer, m *wire.Errand) bool {
+func (rec *Records) RunKeyQuery(from *peer.Peer, m *wire.KeyQuery) bool {
 	if !rec.node.IsPrivate(from) {
 		return false
 	}
-	e, now := rec.errands.Of(from), rec.node.Now()
+	e, now := rec.keyQueries.Of(from), rec.node.Now()
 	if blind := rec.heads.BlindTo(m); e.start != m.Start || e.blocks != m.Blocks || e.blind != blind {
-		*e = errand{start: m.Start, blocks: m.Blocks, blind: blind, since: now}
+		*e = keyQuery{start: m.Start, blocks: m.Blocks, blind: blind, since: now}
 		rec.heads.AskTrusted(now) // the peer waits for what they name, and can get it only from here
 	}
 	if e.done {

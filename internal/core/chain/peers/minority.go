@@ -13,7 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
-// This file says whether a running node may be cut off from most of the network. jury.go is what a start makes of that.
+// This file says whether a running node may be cut off from most of the network. minority_sample.go is what an initial sync makes of that.
 
 // Contacts that fall silent within suddenly of each other may be behind one partition. It must cover the time
 // that a node takes to try them all. Longer takes faster churn for a partition.
@@ -80,8 +80,8 @@ func (mem *Memory) CountSilent() {
 		})
 		mem.forgetContacts()
 	}
-	mem.waived = mem.waived && mem.outnumbered
-	mem.outnumbered = anyLeft && mem.outnumberedWithout(-env.Never)
+	mem.waived = mem.waived && mem.inMinority
+	mem.inMinority = anyLeft && mem.inMinorityWithout(-env.Never)
 	if mem.node.Sync.Starting() || anyLeft && mem.missesAQuarter() {
 		mem.oneSided = now
 	}
@@ -133,9 +133,9 @@ func countUpTo(times []env.Time, last env.Time) int {
 	return count
 }
 
-// outnumberedWithout reports whether the node has lost most of its contacts, and most of the reachable ones too, since those
+// inMinorityWithout reports whether the node has lost most of its contacts, and most of the reachable ones too, since those
 // behind NAT come and go. Those that were last heard before a time count as falling silent now.
-func (mem *Memory) outnumberedWithout(heardBefore env.Time) bool {
+func (mem *Memory) inMinorityWithout(heardBefore env.Time) bool {
 	return mem.lostMost(heardBefore, false) && mem.lostMost(heardBefore, true)
 }
 
@@ -201,19 +201,19 @@ func (mem *Memory) producersStayed(loss, heardBefore env.Time) bool {
 	})
 }
 
-// Outnumbered reports whether the node may be cut off from most of the network.
-func (mem *Memory) Outnumbered() bool { return mem.outnumbered && !mem.waived }
+// InMinority reports whether the node may be cut off from most of the network.
+func (mem *Memory) InMinority() bool { return mem.inMinority && !mem.waived }
 
-// MayBeOutnumbered is Outnumbered for a peer in doubt. That takes many seconds to show, so this counts only
+// MayBeInMinority is InMinority for a peer in doubt. That takes many seconds to show, so this counts only
 // the contacts that have just been heard, and pings the others for the next question.
-func (mem *Memory) MayBeOutnumbered() bool {
-	if mem.outnumbered {
+func (mem *Memory) MayBeInMinority() bool {
+	if mem.inMinority {
 		return !mem.waived
 	}
 	now := mem.node.Now()
 	if stale := now - log.FreshFor/2; now-mem.doubted >= log.TickEvery/4 {
-		mem.doubted, mem.unsure = now, mem.outnumberedWithout(now-log.FreshFor)
-		if mem.outnumberedWithout(stale) {
+		mem.doubted, mem.unsure = now, mem.inMinorityWithout(now-log.FreshFor)
+		if mem.inMinorityWithout(stale) {
 			mem.pingUnheard(stale)
 		}
 	}
@@ -223,8 +223,8 @@ func (mem *Memory) MayBeOutnumbered() bool {
 // UnsureWithin reports whether the contacts that have not been heard within a time outnumber the node. It then pings them, once a tick at most.
 func (mem *Memory) UnsureWithin(within time.Duration) bool {
 	now := mem.node.Now()
-	if mem.outnumbered || !mem.outnumberedWithout(now-within) {
-		return mem.Outnumbered()
+	if mem.inMinority || !mem.inMinorityWithout(now-within) {
+		return mem.InMinority()
 	}
 	if now-mem.called >= log.TickEvery {
 		mem.called = now

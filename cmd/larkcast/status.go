@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -96,7 +97,7 @@ func printStatus(to io.Writer, s *larkcast.Status) error {
 		line("late", "%s", tally(s.LateBlocks.ByCause, decimal))
 	}
 	p, t := &s.Peers, &s.Traffic
-	line("transport", "%s; %d sessions on TCP", s.Transport, p.OverTCP)
+	line("transport", "%s; %d sessions on TCP", cmp.Or(s.Transport, larkcast.TransportUDP), p.OverTCP) // an earlier release names none
 	line("peers", "%d connected, %d neighbours, %d silent; reach: %s", p.Connected, p.Neighbors, p.Silent, p.Reach)
 	if p.Address != "" {
 		line("address", "%s", p.Address)

@@ -121,6 +121,8 @@ func diagnose(s, earlier *Report, why chain.Reason) (notes []Note) {
 	} else {
 		note(alone, "alone", "No other node is in touch, so new blocks stay on this disk until one is.")
 	}
+	note(s.Overlay.Transport == wire.TCP && (why == chain.NoQuorum || why == chain.NoPeers), "tcp_unanswered",
+		"Over TCP this node reaches only peers that have upgraded and have that port open. It needs most of the reachable nodes, most of the trusted ones, or sentries.")
 	note(s.Store.Err != nil, "cannot_save", "Blocks cannot be saved: %s.", s.Store.Err)
 	note(s.Store.Err == nil && why == chain.CannotSave, "cannot_save", "Blocks cannot be saved: the disk does not finish its writes. Check the disk.")
 

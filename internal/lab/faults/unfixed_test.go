@@ -56,6 +56,17 @@ func TestFreshSchedulesWithCausesOfTheirOwnKeepEveryPromise(t *testing.T) {
 	})
 }
 
+// See journal/tcp.md.
+func TestSchedulesWithFirewallsThatAreStillOpen(t *testing.T) {
+	onlyIfLong(t)
+	known := func(r check.Rule) bool {
+		return isSlow(r) || r == check.RelayMean || r == check.VotesRefused || r == check.ReadyBehind
+	}
+	someFail(t, []string{"3005fu", "82u", "2013tu", "1061vrlu", "1087vrlu"}, known, func(t *testing.T, name string) []check.Violation {
+		return counted(run(t, named(name)[0].draw()))
+	})
+}
+
 // See journal/bugs/untraced-fresh-schedules.md.
 func TestUntracedSchedulesKeepEveryPromise(t *testing.T) {
 	names := []string{"191200245v", "191200515v", "191200515vu", "191200846v"}

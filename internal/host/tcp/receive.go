@@ -39,8 +39,8 @@ func (m *mail) size() int { return len(m.bytes) + len(m.letters)*mailOverhead }
 
 func (m *mail) emptied() mail { return mail{m.letters[:0], m.bytes[:0]} }
 
-func (m *mail) appendTo(batch []wire.Datagram) []wire.Datagram {
-	now, rest := time.Now(), m.bytes
+func (m *mail) appendTo(batch []wire.Datagram, now time.Time) []wire.Datagram {
+	rest := m.bytes
 	for _, l := range m.letters {
 		l.Bytes, l.Waited, rest = rest[:l.Size:l.Size], now.Sub(l.came), rest[l.Size:]
 		batch = append(batch, l.Datagram)
@@ -52,7 +52,7 @@ func (m *mail) appendTo(batch []wire.Datagram) []wire.Datagram {
 func (s *Socket) post(d wire.Datagram) {
 	s.mail.bytes, d.Bytes = append(s.mail.bytes, d.Bytes...), nil
 	s.mail.letters = append(s.mail.letters, letter{d, time.Now()})
-	if !s.hasMail.Swap(true) {
+	if !s.hasMail.Swap(true) && !s.deaf.Load() {
 		s.Wake()
 	}
 }

@@ -20,6 +20,9 @@ import (
 // acceptPause keeps a listener that fails, as for want of descriptors, from taking a whole processor.
 const acceptPause = 100 * time.Millisecond
 
+// denseGap is the longest time between two reads of mail after which more is expected at once.
+const denseGap = 3 * time.Millisecond
+
 // Network makes connections.
 type Network interface {
 	Listen(netip.AddrPort) (net.Listener, error)
@@ -50,6 +53,10 @@ type Socket struct {
 	hasMail atomic.Bool
 	read    mail // what the last Read returned
 	batch   []wire.Datagram
+	// readAt is when Read last returned mail, and dense says that it had done so just before. While deaf is set, mail wakes nobody.
+	readAt time.Time
+	dense  bool
+	deaf   atomic.Bool
 
 	mu    sync.Mutex
 	conns map[netip.AddrPort]*conn
@@ -122,8 +129,20 @@ func (s *Socket) Read() (batch []wire.Datagram, more bool) {
 	s.hasMail.Store(false)
 	s.taken.Broadcast()
 	s.mu.Unlock()
-	s.batch = s.read.appendTo(append(s.batch[:0], batch...))
+	now := time.Now()
+	s.batch = s.read.appendTo(append(s.batch[:0], batch...), now)
+	s.readAt, s.dense = now, now.Sub(s.readAt) < denseGap
 	return s.batch, more
+}
+
+// Wait implements udp.Socket. While frames follow each other closely, they wait for the slack and share a turn, as datagrams do.
+func (s *Socket) Wait(limit, slack time.Duration) {
+	if s.dense {
+		s.dense, limit = false, min(limit, slack)
+		s.deaf.Store(true)
+		defer s.deaf.Store(false)
+	}
+	s.Socket.Wait(limit, slack)
 }
 
 // Connections may be called from any goroutine.

@@ -135,6 +135,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [ask](ask.md) | one timeout, backoff and limit for questions to a peer, and the loops that stayed apart |
 | [status](status.md) | making the status outside the public package, while `go doc` still shows its fields |
 | [lag](lag.md) | one signal for a node that is short of CPU |
+| [tcp](tcp.md) | a node without UDP: who picks the carrier, rates that TCP hides, and what the others pay |
 | [growing-wire](growing-wire.md) | how the wire grows without a new version |
 | [one-release-back](one-release-back.md) | refusing older peers, and what went with them |
 | [addresses-that-move](addresses-that-move.md) | VPNs, stale flows, names that hang, reserved ranges, Kubernetes, and files that users write |
@@ -294,6 +295,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `commit-at-a-fifth`, `shallow-cuts` | `bd6ba9b9` | [pull-queue](pull-queue.md) |
 | `sponsors-anywhere` | `3cda936` | [floods](floods.md) |
 | `majority-of-witnesses` | `920cbc4` | [quorums](quorums.md) |
+| `tcp-members-last`, `tcp-pace-by-claim` | `0cb8b05a` | [tcp](tcp.md) |
 | `one-witness` | `efe9de0` | [removed-producers](removed-producers.md) |
 | `votes-probe-the-uplink` | `b29a8db` | [votes-loud-voter](votes-loud-voter.md) |
 | `near-carriers` | `a992b3a6` | [votes-limits](votes-limits.md) |

@@ -1,0 +1,132 @@
+# A node without UDP
+
+A model that used Larkcast as a new user would could not join from a network that blocks UDP. The aim: such a node carries the same messages
+over TCP. With a tenth of 100 real nodes on it, at 80 ms and 0.5% loss, those have a p95 of at most 1.5 s, and the others are at most 5% slower.
+A model built and measured all of this. [The protocol page](../docs/protocol/tcp.md) has the result.
+
+**The first half is met with room. The second is met in the simulator, and on real nodes in only half of the pairs.**
+
+## How it was measured
+
+The kernel has no netem. `lab/fabric` carries each node's IP packets through a TUN device and the lab's link model, so the kernel's own TCP meets
+real delay and real loss. The 80 ms are the round trip, and each direction loses 0.5%. "Real" below means that. The runs of 4 and 20 nodes shared four
+busy cores, have 8 blocks each, and show large effects only.
+
+## Options
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| Who picks the carrier? | The core, at each handshake. The host only moves datagrams that are marked. | The host alone: it cannot tell an authentic answer from noise, and the simulator would not run the rule. |
+| For the node, or for each peer? | Each peer. Being "on TCP" is derived. | One switch loses the peers that only UDP reaches: earlier releases, and the LAN behind the firewall. |
+| How is a caller named? | Its address with an IPv6 zone, so every table and comparison keeps it apart for free. | A flag beside the address would have to be carried through some forty comparisons, and one miss lets a neighbour close a session. |
+| How do votes overtake? | Three lanes before one connection, with little left to the kernel. The replay window grows to 16,384. | A second connection doubles the descriptors, and has the same trouble with the window. |
+| An ability bit? | None. A node learns of a listener by calling it, before there is a session. | |
+
+Only the chosen ones of these were built.
+
+## The target
+
+`scenarios/no-udp.toml`, real, on 32 cores that ran nothing else. Each pair has one seed, with and without the `no_udp` line. The figures are p95, in seconds.
+
+| seed | the 90, all on UDP | the 90, beside TCP | change | the 10 on TCP | CPU at p95, before and after |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.486 | 0.449 | −7.6% | 0.452 | 56%, 61% |
+| 2 | 0.426 | 0.465 | +9.2% | 0.467 | 40%, 58% |
+| 3 | 0.412 | 0.439 | +6.6% | 0.448 | 36%, 57% |
+| 4 | 0.502 | 0.467 | −7.0% | 0.481 | 57%, 65% |
+| 5 | 0.427 | 0.462 | +8.2% | 0.460 | 43%, 58% |
+| 6 | 0.415 | 0.435 | +4.8% | 0.438 | 39%, 55% |
+
+The means differ by 1.8%, and the medians by 6.8%. Seeds 1 and 4 were each a fresh machine's first run, which flatters the mean: without them it is 7.2%.
+Seeds 1 to 3 ran before the rates below were measured. No block was missed.
+
+In the simulator, over six seeds, the 90 have 0.406 s with all on UDP, 0.406 s if the ten are behind a hard NAT, and 0.402 to 0.404 s if they are on TCP, which have 0.45 s.
+So losing a tenth of the relays costs nothing here. The real runs are slow when their one machine is busy, whichever the transport, and TCP through
+TUN devices makes it busier: about 65 ms of CPU for each node and block, against 51. That is the likely cause, and is not proven. It takes several machines to settle it.
+
+| tried against that | gain by itself | kept |
+| --- | --- | --- |
+| Frames that come close together share a turn of the event loop | 6% less CPU among 20 real nodes, of which four were on TCP, in one pair. Its latency there was 0.58 s against 0.38 s, but runs without it have had 0.53 s on those cores. | yes |
+| Members on TCP go last in the last hop (`tcp-members-last`) | Simulated: the 90 gain 0.7%, and the ten lose 8%. | no |
+
+## Rates
+
+The first version measured nothing over TCP, on the guess that TCP would pace itself. It paces each connection, but the core's timers start when a stripe
+is handed over. On a slow link the stripes were late, were sent again, and were later still.
+
+### The uplink
+
+Real, 20 nodes, two producers behind NAT with no rate configured unless it says so. Each cell is p50 and p95 at the other nodes, in seconds.
+
+| the producers' uplink | UDP | TCP, not measured | by the slope of the delay | and by its size, with longer timeouts |
+| --- | --- | --- | --- | --- |
+| 100 Mbit/s | 0.38, 0.45 | 1.00, 1.11 | 0.44, 0.72 | 0.45, 0.65 |
+| 10 Mbit/s | 1.63, 1.67 | 6.2, never | 2.7, 5.6 | 2.3, 3.7 |
+| 10 Mbit/s, configured | | | 1.86, 2.40 | 1.64, 1.69 |
+
+The slope alone cut a fast link for 20 ms of noise, and raised a slow one while a queue of a second was draining. The timeouts alone, two round trips longer,
+gave 0.39, 0.79 and 2.1, 4.8, and ended the false blame of delegates at 100 Mbit/s. A configured rate needs 5% off for TCP's headers, or the queue grows through each block.
+
+### The downlink
+
+Real, on links of 7 Mbit/s with no rate configured, where the chain needs 4. UDP has a p95 of 2.1 to 2.2 s there. Each figure is the p95 of one run.
+
+| TCP | seconds |
+| --- | --- |
+| not measured | 2.6, 4.6, never |
+| cut when answers are held up for 0.5 s | 4.8 |
+| for 1.5 s | 2.3, never |
+| for 0.3 s, with a doubling after each prompt answer | 3.0 |
+| for 0.3 s, with rises of a fifth (kept) | 2.5, 3.3, 3.9, never |
+| the same, and each sender keeps to an eighth of the claim (`tcp-pace-by-claim`) | 3.6, 4.9 |
+| the kept one, with `down_mbit` | 2.4, 2.4, 2.5, 3.3 |
+
+The runs scatter as much as the variants differ, so the gain is not firm. The traces show that the estimate finds 7 to 9 Mbit/s within two seconds.
+What remains looks like repair: the node asks for stripes that are only late, and both copies come. The pull does not yet know that TCP loses nothing.
+At 20 Mbit/s TCP has 1.0 to 1.1 s, and UDP 0.8 to 1.0.
+
+### Congestion control
+
+| real, p50 and p95 | UDP | BBR | CUBIC |
+| --- | --- | --- | --- |
+| 20 nodes, at the four on TCP | | 0.37, 0.52 | 0.58, 0.67 |
+| 4 nodes, two producers on TCP, at the other two | 0.22, 0.23 | 0.32, 0.67 | 13.6, never |
+
+With loss, CUBIC gives a connection about 1.22 × MSS / (RTT × √loss), which is 2.5 Mbit/s here. Sixteen senders make up for that, and two do not.
+So the node asks for BBR. Where the host does not allow it, several connections to each sentry would be the remedy. They are not built.
+
+## UDP that answers, and does not do
+
+Simulated, 30 nodes, two minutes, p50 and p95 from the start on.
+
+| the node's UDP | stays on UDP | tries TCP when it cannot keep up |
+| --- | --- | --- |
+| policed to 150 packets a second | never | 0.35, 9.6 |
+| a guard that drops all for 5 s | 2.5, 3.2 | 0.83, 3.3, and it moves back and forth |
+| drops datagrams over 1,000 bytes | 7.2, 19 | 4.1, 6.6, and it stays on UDP |
+
+The flapping led to the rule on relapses. Loss, or a limit found by the gauges, was not used as the sign: a policer with a small burst looks just like a slow link.
+The last row keeps up by pulls, late, so no rule moves it. It needs `--transport tcp`.
+
+## What the schedules found
+
+- A sound node moved to TCP when most of its *peers* had lost UDP, since they answered only by TCP. That took the last relays away. Only peers that still claim to be dialable count now, and only after 5 s.
+- The model first counted TCP's headers against the bounds on upload, which two schedules of tiny blocks then broke. A node cannot know how its frames share packets, so the lab counts a frame as it counts a datagram.
+
+### What still fails
+
+Of 474 schedules with `-firewalls`, 8 fail. In the first sweep it was 13 of 434.
+
+| seeds | what happens |
+| --- | --- |
+| `3005fu` | A node on TCP whose link is slower than the chain stays ready too long. Its peers' answers wait behind block data, up to 4 s in the model and 2 s in real traces, and the rule for being behind has less margin than that. A real node on UDP at 2 Mbit/s broke the same rule once. The remedy is to count the delay that its probes show. |
+| `82u`, `1061vrlu`, `2013tu`, `2057tu` | Few relays are left, as when most nodes have lost UDP at once, and they exceed the mean. Only a seed like these, `121u`, was traced. |
+| `1087vrlu` | Among four nodes, one is ready 2 s late while others move between carriers. |
+| `1027vrlu`, `1086vrlu` | A voter refuses one to three casts. The second failed without firewalls too. The first is not traced. |
+
+Two runs of `test/record -firewalls` kept every promise.
+
+## Half an upgrade
+
+Among six reachable nodes, of which two ran `977975b4`, two nodes on TCP were ready in 11 s, published and got all blocks. When four of the six took no calls, they got
+the block and never became ready. That is right: a node that hears from a minority cannot tell closed ports from a partition. The note `tcp_unanswered` says so.

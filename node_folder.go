@@ -18,12 +18,12 @@ import (
 
 // folder is what the start found in the data folder's small files. It does not change afterwards.
 type folder struct {
-	remembered    []netip.AddrPort
-	acquaintances []netip.AddrPort
-	rates         bandwidth.Memory
-	bans          map[Key]time.Time
-	peersLost     bool          // the peers file is damaged, and the store has no peers
-	damage        []health.Note // one for each file that the node goes on without
+	remembered  []netip.AddrPort
+	addressBook []netip.AddrPort
+	rates       bandwidth.Memory
+	bans        map[Key]time.Time
+	peersLost   bool          // the peers file is damaged, and the store has no peers
+	damage      []health.Note // one for each file that the node goes on without
 }
 
 // checkFolder reads the small files whose worth depends on the store, which must be open. It fails
@@ -39,7 +39,7 @@ func (n *Node) checkFolder() error {
 	if n.folder.rates, err = datadir.Rates(dir); err != nil {
 		n.noteDamage("%v. The node measures its link anew, and writes the file again.", err)
 	}
-	if n.folder.acquaintances, err = datadir.Acquaintances(dir); err != nil {
+	if n.folder.addressBook, err = datadir.AddressBook(dir); err != nil {
 		n.noteDamage("%v. The node goes on without those addresses, and writes the file again.", err)
 	}
 	if n.folder.bans, err = datadir.Bans(dir, MaxBans); err != nil {

@@ -142,7 +142,7 @@ func TestANodeThatRemembersNoPeerCallsThoseThatItHasMet(t *testing.T) {
 			must(t, datadir.SavePeers(m.Config.DataDir, nil))
 			m.Config.Bootstrap = nil
 		}
-		must(t, os.RemoveAll(filepath.Join(members[1].Config.DataDir, datadir.AcquaintancesFile)))
+		must(t, os.RemoveAll(filepath.Join(members[1].Config.DataDir, datadir.AddressBookFile)))
 		members[1].Start()
 		must(t, members[0].Start().WaitReady(nodetest.Context(t)))
 	})

@@ -26,7 +26,7 @@ func TestAFullDiskHasOneKindOfErrorWhicheverFileItRefuses(t *testing.T) {
 	}
 }
 
-func TestAGrowingListOfAcquaintancesIsWrittenWithinOneLook(t *testing.T) {
+func TestAGrowingAddressBookIsWrittenWithinOneLook(t *testing.T) {
 	var s rememberer
 	var writes []time.Duration
 	for now := firstRemembering; now <= time.Hour; now += firstRemembering {

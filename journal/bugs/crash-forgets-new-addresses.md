@@ -16,7 +16,7 @@ It is also written within 2 s whenever the list has grown. That ends at 128 addr
 
 ## Test
 
-`TestAGrowingListOfAcquaintancesIsWrittenWithinOneLook` tests the schedule. No test crashes a real node.
+`TestAGrowingAddressBookIsWrittenWithinOneLook` tests the schedule. No test crashes a real node.
 
 ## Cost
 

@@ -16,7 +16,7 @@ They are taken while the node has under eight addresses, and are the first to go
 
 ## Test
 
-`TestSchedulesOfFewNodesThatWereOnceReadyAndBehind`, and `TestPunchableNodesCrowdOutNoDialableAcquaintance`.
+`TestSchedulesOfFewNodesThatWereOnceReadyAndBehind`, and `TestPunchableNodesCrowdOutNoDialableKnownNode`.
 
 ## Cost
 

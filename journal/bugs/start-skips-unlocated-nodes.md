@@ -17,7 +17,7 @@ A start ends before its 5 s only if every name has resolved and every remembered
 
 ## Test
 
-`TestAStartWaitsForANodeThatItHasNoAddressOf`, `TestARollCallTakesABootstrapAddressThatComesLate` and `TestSchedulesWithMovedAddressesAndUnresolvedNames`. Shown in virtual time only.
+`TestAStartWaitsForANodeThatItHasNoAddressOf`, `TestACrawlTakesABootstrapAddressThatComesLate` and `TestSchedulesWithMovedAddressesAndUnresolvedNames`. Shown in virtual time only.
 
 ## Cost
 

@@ -7,7 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 )
 
-// The roll call has no address that stays silent, yet one node has not answered.
+// The crawl has no address that stays silent, yet one node has not answered.
 func TestAStartWaitsForANodeThatItHasNoAddressOf(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

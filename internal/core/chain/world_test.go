@@ -372,13 +372,13 @@ func (n *node) EachPeer(each func(*peer.Peer)) {
 	}
 }
 
-func (n *node) CallRoll([]netip.AddrPort) {}
-func (n *node) RollHeldBack() bool        { return false }
-func (n *node) ResetRollCall()            {}
-func (n *node) EndRollCall()              {}
-func (n *node) Recall(*peer.Peer)         {}
-func (n *node) Probe(*peer.Peer)          {}
-func (n *node) CallMissing(*peer.Peer)    {}
+func (n *node) Crawl([]netip.AddrPort)  {}
+func (n *node) CrawlHeldBack() bool     { return false }
+func (n *node) ResetCrawl()             {}
+func (n *node) EndCrawl()               {}
+func (n *node) Recall(*peer.Peer)       {}
+func (n *node) Probe(*peer.Peer)        {}
+func (n *node) CrawlMissing(*peer.Peer) {}
 
 // AllPresent takes the node to know of every node that has ever run.
 func (n *node) AllPresent() bool {

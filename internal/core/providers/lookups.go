@@ -17,8 +17,8 @@ const (
 	maxLookups = 32
 )
 
-// errand is a lookup of a service's holders that waits for its turn.
-type errand struct {
+// pendingLookup is a lookup of a service's holders that waits for its turn.
+type pendingLookup struct {
 	service uint64
 	found   func(holders []*peer.Peer)
 }
@@ -32,7 +32,7 @@ const (
 )
 
 type lookups struct {
-	lines   [lines][]errand
+	lines   [lines][]pendingLookup
 	turn    int // the line that went last
 	open    int
 	budget  env.Bucket
@@ -42,11 +42,11 @@ type lookups struct {
 // notify finds the holders that are to be told of a service. It replaces an earlier notice that still waits.
 func (d *Directory) notify(service uint64, tell func([]*peer.Peer)) {
 	line := &d.lookups.lines[notices]
-	if i := slices.IndexFunc(*line, func(e errand) bool { return e.service == service }); i >= 0 {
+	if i := slices.IndexFunc(*line, func(e pendingLookup) bool { return e.service == service }); i >= 0 {
 		(*line)[i].found = tell
 		return
 	}
-	*line = append(*line, errand{service, tell})
+	*line = append(*line, pendingLookup{service, tell})
 	d.lookUp()
 }
 

@@ -57,7 +57,7 @@ func (d *Directory) FindEarly(service string, early, done func([]ident.Key)) err
 	if early != nil {
 		line = &d.lookups.lines[followed]
 	}
-	*line = append(*line, errand{s.service, func(found []*peer.Peer) {
+	*line = append(*line, pendingLookup{s.service, func(found []*peer.Peer) {
 		s.ask(found)
 		s.end()
 	}})

@@ -20,21 +20,21 @@ import (
 
 // The names in a data folder.
 const (
-	KeyFile           = "node.key"
-	TokenFile         = "api.token"
-	SocketFile        = "api.sock"
-	AcquaintancesFile = "acquaintances"
-	PeersFile         = "peers"
-	AnswersFile       = "answers"
-	BansFile          = "bans"
-	MembersFile       = "members"
-	ListedFile        = "listed"
-	RatesFile         = "rates"
-	OwedFile          = "votes.owed"
-	RunningFile       = "running"
-	NetworkFile       = "network"
-	StoreDir          = "store"
-	lockFile          = "lock"
+	KeyFile         = "node.key"
+	TokenFile       = "api.token"
+	SocketFile      = "api.sock"
+	AddressBookFile = "acquaintances"
+	PeersFile       = "peers"
+	AnswersFile     = "answers"
+	BansFile        = "bans"
+	MembersFile     = "members"
+	ListedFile      = "listed"
+	RatesFile       = "rates"
+	OwedFile        = "votes.owed"
+	RunningFile     = "running"
+	NetworkFile     = "network"
+	StoreDir        = "store"
+	lockFile        = "lock"
 )
 
 // ErrLocked means that another node has the folder.

@@ -53,18 +53,18 @@ func SavePeers(dir string, peers []netip.AddrPort) error {
 	return nil
 }
 
-// Acquaintances returns the addresses that SaveAcquaintances wrote, or none if there is no such file.
-func Acquaintances(dir string) ([]netip.AddrPort, error) {
-	addresses, err := readAddresses(filepath.Join(dir, AcquaintancesFile))
+// AddressBook returns the addresses that SaveAddressBook wrote, or none if there is no such file.
+func AddressBook(dir string) ([]netip.AddrPort, error) {
+	addresses, err := readAddresses(filepath.Join(dir, AddressBookFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	return addresses, err
 }
 
-// SaveAcquaintances replaces the addresses that a node dials when it finds no other peer.
-func SaveAcquaintances(dir string, addresses []netip.AddrPort) error {
-	return writeAddresses(filepath.Join(dir, AcquaintancesFile), addresses)
+// SaveAddressBook replaces the addresses that a node dials when it finds no other peer.
+func SaveAddressBook(dir string, addresses []netip.AddrPort) error {
+	return writeAddresses(filepath.Join(dir, AddressBookFile), addresses)
 }
 
 var comment = regexp.MustCompile(`#[^\n\x00]*`) // zeros are damage, which may have taken addresses

@@ -38,7 +38,7 @@ func (c *connection) uncork() {
 	if c.corked {
 		c.corked = false
 		c.cork.Stop()
-		c.host.carrier.release(c.remote)
+		c.host.packetConn.release(c.remote)
 	}
 }
 
@@ -47,7 +47,7 @@ func (c *connection) leak() {
 	defer c.host.mu.Unlock()
 	if c.corked {
 		c.cork.Reset(corkTime)
-		c.host.carrier.release(c.remote)
+		c.host.packetConn.release(c.remote)
 	}
 }
 

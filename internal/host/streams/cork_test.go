@@ -44,7 +44,7 @@ func TestAFlushThatWasDueBeforeACorkTakesNothingFromBehindIt(t *testing.T) {
 		r := near.connection.remote
 		a.mu.Lock()
 		r.pending, r.unsent = append(r.pending, &wire.Packet{}), 2
-		a.carrier.release(r)
+		a.packetConn.release(r)
 		r.pending = append(r.pending, &wire.Packet{})
 		a.mu.Unlock()
 		time.Sleep(time.Second)

@@ -84,15 +84,15 @@ type Host struct {
 	certificate tls.Certificate
 
 	// mu is taken by the core's goroutine too, so nothing may wait while it is held.
-	mu        sync.Mutex
-	carrier   carrier
-	remotes   map[*tunnel.Path]*remote
-	dialed    map[target]*attempt
-	listeners map[string]*listener
-	accepting bool // QUIC, which it then does for good
-	reading   bool // QUIC, since it has accepted or dialed
-	limits    limits
-	cutOff    recent // the closed streams that were unread when their connections ended
+	mu         sync.Mutex
+	packetConn packetConn
+	remotes    map[*tunnel.Path]*remote
+	dialed     map[target]*attempt
+	listeners  map[string]*listener
+	accepting  bool // QUIC, which it then does for good
+	reading    bool // QUIC, since it has accepted or dialed
+	limits     limits
+	cutOff     recent // the closed streams that were unread when their connections ended
 }
 
 // New returns a host with no services.
@@ -119,11 +119,11 @@ func (h *Host) start() error {
 		return err
 	}
 	h.certificate = tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: private}
-	h.carrier.open(h)
+	h.packetConn.open(h)
 	var resetKey quic.StatelessResetKey
 	rand.Read(resetKey[:])
 	h.transport = &quic.Transport{
-		Conn: &h.carrier, ConnectionIDLength: 8, DisableVersionNegotiationPackets: true, ConnContext: h.admit, StatelessResetKey: &resetKey,
+		Conn: &h.packetConn, ConnectionIDLength: 8, DisableVersionNegotiationPackets: true, ConnContext: h.admit, StatelessResetKey: &resetKey,
 	}
 	return nil
 }
@@ -156,12 +156,12 @@ func (h *Host) Close() error {
 	if transport == nil {
 		return nil
 	}
-	impatience := time.AfterFunc(closeWait, h.carrier.stop)
+	impatience := time.AfterFunc(closeWait, h.packetConn.stop)
 	defer impatience.Stop()
 	h.running.Wait()
-	h.carrier.drain()
-	h.carrier.stop()
-	<-h.carrier.stopped
+	h.packetConn.drain()
+	h.packetConn.stop()
+	<-h.packetConn.stopped
 	return transport.Close()
 }
 

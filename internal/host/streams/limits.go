@@ -178,7 +178,7 @@ func (h *Host) admit(ctx context.Context, info *quic.ClientInfo) (context.Contex
 	defer h.mu.Unlock()
 	end, ok := h.limits.beginHandshake(r.Origin, h.now())
 	if !ok {
-		h.carrier.count("drop_stream_handshake")
+		h.packetConn.count("drop_stream_handshake")
 		return nil, ErrPeerBusy
 	}
 	r.connections++

@@ -110,7 +110,7 @@ func (h *Host) accept(conn *quic.Conn) {
 	c := h.adopt(conn, admitted.remote, service)
 	surplus := h.limits.place(c)
 	if surplus != nil {
-		h.carrier.count("drop_stream_connection")
+		h.packetConn.count("drop_stream_connection")
 		h.evict(surplus)
 	}
 	if surplus != c {

@@ -233,7 +233,7 @@ func (h *Host) reviewMemory() {
 		}
 	}
 	if worst != nil && (all > allMemory || ofOrigin[worst.remote.Origin] > originMemory) {
-		h.carrier.count("drop_stream_memory")
+		h.packetConn.count("drop_stream_memory")
 		h.evict(worst)
 	}
 }

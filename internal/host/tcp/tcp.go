@@ -1,4 +1,4 @@
-// Package tcp is the second carrier of a node's datagrams. It adds to a UDP socket, and moves those that are
+// Package tcp is the second transport of a node's datagrams. It adds to a UDP socket, and moves those that are
 // marked TCP through connections. Like UDP it never makes a sender wait, and drops what it has no room for.
 // The core decides what goes which way. docs/protocol/tcp.md has the format and the limits.
 package tcp

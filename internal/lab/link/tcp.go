@@ -18,18 +18,18 @@ const (
 	tcpQueue, tcpTries = 4 * time.Second, 6
 )
 
-// Carrier is how a datagram travels.
-type Carrier uint8
+// Transport is how a datagram travels.
+type Transport uint8
 
-// The carriers.
+// The transports.
 const (
-	ByUDP     Carrier = iota
-	TCPCall           // in a connection that the sender has made
-	TCPAnswer         // in one that the receiver has
+	ByUDP     Transport = iota
+	TCPCall             // in a connection that the sender has made
+	TCPAnswer           // in one that the receiver has
 )
 
-// CarrierOf returns the carrier that a node has asked for.
-func CarrierOf(d *wire.Datagram) Carrier {
+// TransportOf returns the transport that a node has asked for.
+func TransportOf(d *wire.Datagram) Transport {
 	switch {
 	case !d.TCP:
 		return ByUDP
@@ -40,15 +40,15 @@ func CarrierOf(d *wire.Datagram) Carrier {
 }
 
 // Arrived returns a datagram without its bytes, as its receiver sees it.
-func (c Carrier) Arrived(source netip.AddrPort) wire.Datagram {
+func (c Transport) Arrived(source netip.AddrPort) wire.Datagram {
 	if c == TCPCall {
 		source = wire.TCPCaller(source)
 	}
 	return wire.Datagram{Addr: source, TCP: c != ByUDP}
 }
 
-// SendBy is Send for any carrier.
-func (p *Port) SendBy(by Carrier, now time.Duration, to Destination, size int, tag wire.Tag) Flight {
+// SendBy is Send for any transport.
+func (p *Port) SendBy(by Transport, now time.Duration, to Destination, size int, tag wire.Tag) Flight {
 	if by == ByUDP {
 		return p.Send(now, to, size, tag)
 	}
@@ -81,8 +81,8 @@ func (p *Port) SendBy(by Carrier, now time.Duration, to Destination, size int, t
 	return Flight{At: at}
 }
 
-// ReceiveBy is Receive for any carrier.
-func (p *Port) ReceiveBy(by Carrier, now time.Duration, from, size int) (time.Duration, Drop) {
+// ReceiveBy is Receive for any transport.
+func (p *Port) ReceiveBy(by Transport, now time.Duration, from, size int) (time.Duration, Drop) {
 	switch {
 	case by == ByUDP:
 		return p.Receive(now, from, size)

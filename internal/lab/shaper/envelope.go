@@ -12,7 +12,7 @@ import (
 // A real packet is an envelope: a header, then one or more frames.
 //
 //	header: run (4 bytes), sending node (4), serial number on this path (4)
-//	frame:  modelled arrival in nanoseconds (8), carrier and length (2: 2 and 14 bits), the node's datagram
+//	frame:  modelled arrival in nanoseconds (8), transport and length (2: 2 and 14 bits), the node's datagram
 const (
 	headerSize = 12
 	stampSize  = 10
@@ -32,7 +32,7 @@ func (h header) append(b []byte) []byte {
 // stamp is when and how a datagram arrives.
 type stamp struct {
 	at time.Duration
-	by link.Carrier
+	by link.Transport
 }
 
 func appendFrame(b []byte, s stamp, datagram []byte) []byte {
@@ -55,7 +55,7 @@ func frames(b []byte) iter.Seq2[stamp, []byte] {
 	return func(yield func(stamp, []byte) bool) {
 		for len(b) >= stampSize {
 			word := binary.BigEndian.Uint16(b[8:])
-			s, size := stamp{time.Duration(binary.BigEndian.Uint64(b)), link.Carrier(word >> lengthBits)}, int(word&(1<<lengthBits-1))
+			s, size := stamp{time.Duration(binary.BigEndian.Uint64(b)), link.Transport(word >> lengthBits)}, int(word&(1<<lengthBits-1))
 			if b = b[stampSize:]; size > min(len(b), wire.MaxDatagram) || !yield(s, b[:size]) {
 				return
 			}

@@ -30,7 +30,7 @@ type packet struct {
 	came   time.Duration // when it really reached this host
 	from   int32
 	size   uint16
-	by     link.Carrier
+	by     link.Transport
 	bytes  *slot
 }
 

@@ -53,7 +53,7 @@ func (s *Socket) launch(batch []wire.Datagram) {
 			continue
 		}
 		s.port.Hand(to.Node)
-		by := link.CarrierOf(&d)
+		by := link.TransportOf(&d)
 		if f := s.port.SendBy(by, now, to, len(d.Bytes), d.Tag); f.Drop == link.Passed {
 			o.flights = append(o.flights, flight{to.Node, stamp{f.At, by}, d.Bytes})
 			if f.Twice {

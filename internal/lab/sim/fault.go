@@ -28,10 +28,10 @@ const (
 
 // disk is a node's data folder.
 type disk struct {
-	files         *memfs.FS
-	peers         []netip.AddrPort // remembered for the next start
-	acquaintances []netip.AddrPort
-	rates         bandwidth.Memory
+	files       *memfs.FS
+	peers       []netip.AddrPort // remembered for the next start
+	addressBook []netip.AddrPort
+	rates       bandwidth.Memory
 }
 
 func emptyDisk() disk { return disk{files: memfs.New()} }
@@ -252,10 +252,10 @@ func (h *host) takeInventory() (whole []record.Block) {
 	return whole
 }
 
-// remember writes the files of peers, acquaintances and rates, as a real node does now and then.
+// remember writes the files of peers, known addresses and rates, as a real node does now and then.
 func (d *disk) remember(p *process) {
 	if peers := p.core.Remember(); len(peers) > 0 {
 		d.peers = peers
 	}
-	d.acquaintances, d.rates = p.core.Overlay.Acquaintances(), p.core.Link.Remember()
+	d.addressBook, d.rates = p.core.Overlay.AddressBook(), p.core.Link.Remember()
 }

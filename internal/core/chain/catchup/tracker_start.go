@@ -102,8 +102,8 @@ func (tr *Tracker) BeginStart(cause Reason) {
 	tr.pursuer.DropRelayed()
 	tr.keys.ForgetPlaces()
 	tr.memory.Recall()
-	tr.node.Table.ResetRollCall() // who was present before a sleep has to be found again
-	tr.node.Table.CallRoll(tr.memory.Addresses())
+	tr.node.Table.ResetCrawl() // who was present before a sleep has to be found again
+	tr.node.Table.Crawl(tr.memory.Addresses())
 	tr.node.Table.EachPeer(tr.NoteCaller) // before the overlay closes the sessions that a sleep has left idle
 	tr.node.ReviewWithin(0)
 }
@@ -130,7 +130,7 @@ func (tr *Tracker) reviewStart() {
 		return
 	}
 	tr.reviewEarlyWait()
-	if tr.phase() == log.Waiting && !tr.sync.WaitOver(now) && tr.node.Table.RollHeldBack() {
+	if tr.phase() == log.Waiting && !tr.sync.WaitOver(now) && tr.node.Table.CrawlHeldBack() {
 		tr.sync.WaitFrom(now) // the wait begins once all have been called
 	}
 	if waitsForRoom || !waitsForPeers {
@@ -231,7 +231,7 @@ func (tr *Tracker) formQuorum() {
 
 // callOthers calls the peers that the node remembers, and those that some of a quorum miss.
 func (tr *Tracker) callOthers(inQuorum func(*peers.Row) bool) {
-	tr.node.Table.CallRoll(tr.memory.Addresses())
+	tr.node.Table.Crawl(tr.memory.Addresses())
 	// A key's last blocks may be known only to nodes that these peers have lost touch with.
 	if len(tr.node.ListedKeys()) > 0 {
 		var counted []*peer.Peer
@@ -241,7 +241,7 @@ func (tr *Tracker) callOthers(inQuorum func(*peers.Row) bool) {
 			}
 		}
 		for _, p := range tr.node.Sample(counted, log.Several, nil) {
-			tr.node.Table.CallMissing(p)
+			tr.node.Table.CrawlMissing(p)
 		}
 	}
 }
@@ -299,7 +299,7 @@ func (tr *Tracker) endStart() {
 	} else {
 		tr.sync.Advance(log.Ended)
 	}
-	tr.node.Table.EndRollCall()
+	tr.node.Table.EndCrawl()
 	tr.pursuer.DropRelayed()
 	if tr.spared = s.spared; s.spared.deferred {
 		tr.node.Env.Log.Warn("the node does not wait for the deferred blocks of one producer", "producer", s.spared.log.Key)

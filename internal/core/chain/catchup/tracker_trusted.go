@@ -31,7 +31,7 @@ func (tr *Tracker) reviewEarlyWait() {
 		tr.callOthers(complete)
 	}
 	unasked := func(r *peers.Row) bool { return r.State == peers.Unasked && !r.Peer.Gone }
-	if s.early.until = now; tr.node.Table.RollHeldBack() || tr.heads.Count(unasked) > 0 {
+	if s.early.until = now; tr.node.Table.CrawlHeldBack() || tr.heads.Count(unasked) > 0 {
 		s.early.since = now // it begins once all have been called
 	}
 }

@@ -34,17 +34,17 @@ type Overlay interface {
 	EachPeer(each func(*peer.Peer))
 	// Probe pings a peer, unless a ping is under way.
 	Probe(*peer.Peer)
-	// CallRoll has every address dialed that the node has or is sent, until EndRollCall. Recall adds a peer
-	// whose session has ended, and CallMissing the nodes that a peer has lost touch with.
-	CallRoll(also []netip.AddrPort)
-	ResetRollCall()
-	EndRollCall()
+	// Crawl has every address dialed that the node has or is sent, until EndCrawl. Recall adds a peer
+	// whose session has ended, and CrawlMissing the nodes that a peer has lost touch with.
+	Crawl(also []netip.AddrPort)
+	ResetCrawl()
+	EndCrawl()
 	Recall(*peer.Peer)
-	CallMissing(*peer.Peer)
+	CrawlMissing(*peer.Peer)
 	// AllPresent reports whether all of those have had a session, and no more addresses are on their way.
 	AllPresent() bool
-	// RollHeldBack reports whether some of them have yet to be dialed, because the node is short of CPU.
-	RollHeldBack() bool
+	// CrawlHeldBack reports whether some of them have yet to be dialed, because the node is short of CPU.
+	CrawlHeldBack() bool
 	// Lookup calls done later with up to count reachable nodes that are closest to a target.
 	Lookup(target uint64, count int, done func([]*peer.Peer))
 }

@@ -158,7 +158,7 @@ func (mem *Memory) mostRemembered(has func(*Row) bool) bool {
 	return quorum.OverHalf(len(answered)+log.One(self), all+log.One(self))
 }
 
-// AwaitsUnlocated reports whether a listed or remembered node has not answered, though the roll call may miss nobody:
+// AwaitsUnlocated reports whether a listed or remembered node has not answered, though the crawl may miss nobody:
 // its name does not resolve, or another node has its address now. It may yet be found, or call.
 func (mem *Memory) AwaitsUnlocated() bool {
 	unresolved := func(name BootstrapName) bool { return len(name.Own)+len(name.Others) == 0 }

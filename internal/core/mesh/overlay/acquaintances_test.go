@@ -53,8 +53,8 @@ func TestADesertedNodeCallsAnAddressEverMoreSeldom(t *testing.T) {
 
 // restart starts a node again with all that its last run has kept.
 func (node *testNode) restart() {
-	met := node.Acquaintances()
-	node.configure = func(c *Config) { c.Acquaintances = met }
+	met := node.AddressBook()
+	node.configure = func(c *Config) { c.AddressBook = met }
 	node.start(node.Remember()...)
 }
 
@@ -77,16 +77,16 @@ func TestARestartKeepsTheAddressOfAPeerThatWasMetOnlyBriefly(t *testing.T) {
 	}
 }
 
-func TestPunchableNodesCrowdOutNoDialableAcquaintance(t *testing.T) {
-	var a acquaintances
-	for port := range uint16(4 * maxAcquaintances) {
+func TestPunchableNodesCrowdOutNoDialableKnownNode(t *testing.T) {
+	var a addressBook
+	for port := range uint16(4 * addressBookSize) {
 		if addr := netip.AddrPortFrom(netip.IPv6Loopback(), port); port%4 == 0 {
 			a.add(addr)
 		} else {
 			a.addIfFew(addr)
 		}
 	}
-	if slices.ContainsFunc(a.addrs, func(addr netip.AddrPort) bool { return addr.Port()%4 != 0 }) || len(a.addrs) != maxAcquaintances {
+	if slices.ContainsFunc(a.addrs, func(addr netip.AddrPort) bool { return addr.Port()%4 != 0 }) || len(a.addrs) != addressBookSize {
 		t.Errorf("it keeps %v", a.addrs)
 	}
 }
@@ -108,13 +108,13 @@ func TestHomesThatRestartTogetherDoNotWaitForEachOther(t *testing.T) {
 	n.found(1)
 	n.run(time.Second)
 	for range 4 {
-		n.add(true).start(n.nodes[0].addr).CallRoll(nil)
+		n.add(true).start(n.nodes[0].addr).Crawl(nil)
 		n.run(100 * time.Millisecond)
 	}
 	n.run(500 * time.Millisecond)
 	for _, home := range n.nodes[1:] {
-		if roll := home.roll.addresses(); len(roll) > 1 {
-			t.Errorf("%v waits for some of %v", home.addr, roll)
+		if crawl := home.crawl.addresses(); len(crawl) > 1 {
+			t.Errorf("%v waits for some of %v", home.addr, crawl)
 		}
 	}
 }
@@ -133,7 +133,7 @@ func twoStrangers(t *testing.T) (n *testNet, node, stranger *testNode) {
 	n = settledNet(t, 300)
 	node = n.nodes[100]
 	knows := func(a, b *testNode) bool {
-		return slices.Contains(a.dialer.acquaintances.addrs, b.addr) || a.roster.byAddr[b.addr] != nil
+		return slices.Contains(a.dialer.addressBook.addrs, b.addr) || a.roster.byAddr[b.addr] != nil
 	}
 	i := slices.IndexFunc(n.nodes[3:], func(other *testNode) bool {
 		return other != node && !other.nat && !knows(node, other) && !knows(other, node)

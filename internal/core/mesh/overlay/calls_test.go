@@ -8,12 +8,12 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-func TestADesertedNodeSoonFindsAnAcquaintanceThatStartsLate(t *testing.T) {
+func TestADesertedNodeSoonFindsAKnownNodeThatStartsLate(t *testing.T) {
 	n := newNet(t)
 	n.found(1)
 	node, other := n.add(false).start(), n.add(false)
 	n.run(10 * time.Second)
-	node.dialer.acquaintances.add(other.addr)
+	node.dialer.addressBook.add(other.addr)
 	n.nodes[0].Crash()
 	n.run(time.Minute)
 	other.start()

@@ -164,7 +164,7 @@ func (h host) Renewed(s *session.Session, dialed bool) {
 	}
 	h.roster.byAddr[c.Addr], c.indexedAt = c, c.Addr
 	h.dialer.noteFound(c.Addr, c.Key)
-	if h.noteCarrier(c); wire.IsTCPCaller(c.Addr) && c.introduced {
+	if h.noteTransport(c); wire.IsTCPCaller(c.Addr) && c.introduced {
 		h.disbelieve(c)
 	}
 	h.live.greet(c, dialed)
@@ -186,7 +186,7 @@ func (h host) Closed(s *session.Session) {
 	h.departed.add(c, now)
 	h.reach.forgetObserved(c)
 	if c.referable() {
-		h.dialer.acquaintances.add(c.dialAddr())
+		h.dialer.addressBook.add(c.dialAddr())
 	}
 	if c.chosen {
 		h.setChosen(c, false)

@@ -48,7 +48,7 @@ type dialerHost interface {
 }
 
 // dialer calls the addresses that can lead the node into the network, or back to it: the bootstrap addresses,
-// lost peers (lost.go), referrals that failed (referral.go) and acquaintances (acquaintances.go).
+// lost peers (lost.go), referrals that failed (referral.go) and known addresses (addressbook.go).
 //
 // Invariants:
 //   - No bootstrap address is given up, unless it is the node's own.
@@ -74,8 +74,8 @@ type dialer struct {
 	// own is the addresses at which the node has reached itself.
 	own []netip.AddrPort
 	// referrals is addresses that peers named and that did not answer, in the order of their next try.
-	referrals     []*lostPeer
-	acquaintances acquaintances
+	referrals   []*lostPeer
+	addressBook addressBook
 }
 
 // newDialer returns a dialer with the addresses of c.
@@ -91,7 +91,7 @@ func newDialer(s shared, live *liveness, reach *reachability, host dialerHost, c
 		d.remembered = append(d.remembered, addr)
 		d.foundAt[addr] = ident.Key{}
 	}
-	d.acquaintances.recall(c)
+	d.addressBook.recall(c)
 	return d
 }
 

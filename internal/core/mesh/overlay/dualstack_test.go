@@ -60,8 +60,8 @@ func TestANodeIsFoundAtARememberedAddressThoughItsSessionIsAtAnother(t *testing.
 	n := newNet(t)
 	for range 10 {
 		a, b := n.addDualStack(), n.addDualStack()
-		a.start(b.addr).CallRoll(nil)
-		b.start(a.six).CallRoll(nil)
+		a.start(b.addr).Crawl(nil)
+		b.start(a.six).Crawl(nil)
 		n.run(3 * time.Second)
 		if a.FoundAt(b.addr) != ident.KeyOf(b.private) || b.FoundAt(a.six) != ident.KeyOf(a.private) {
 			t.Fatalf("they have found %v and %v", a.dialer.foundAt, b.dialer.foundAt)

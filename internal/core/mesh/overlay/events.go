@@ -43,9 +43,9 @@ func (o *Overlay) onReachChanged() {
 
 func (o *Overlay) onFound(addr netip.AddrPort, doubtful bool) {
 	if doubtful {
-		o.dialer.acquaintances.addIfFew(addr)
+		o.dialer.addressBook.addIfFew(addr)
 	} else {
-		o.dialer.acquaintances.add(addr)
+		o.dialer.addressBook.add(addr)
 	}
 }
 

@@ -53,21 +53,21 @@ func (o *Overlay) Transport() wire.Transport {
 	return wire.UDP
 }
 
-func (o *Overlay) chooseCarriers(addr netip.AddrPort, silent time.Duration) session.Carriers {
+func (o *Overlay) chooseTransports(addr netip.AddrPort, silent time.Duration) session.Transports {
 	if o.transport.allowed != wire.Auto {
-		return session.Carriers{UDP: o.transport.allowed != wire.TCP, TCP: o.transport.allowed == wire.TCP}
+		return session.Transports{UDP: o.transport.allowed != wire.TCP, TCP: o.transport.allowed == wire.TCP}
 	}
 	if o.starvation.prefer {
-		return preferredCarriers(silent)
+		return preferredTransports(silent)
 	}
 	f, c := &o.fallback, o.roster.byAddr[addr]
 	atOnce := f.byTCP > f.byUDP || o.env.Now()-aloneGrace >= f.aloneSince || c != nil && c.TCP
 	needed := f.byTCP > 0 || f.aloneSince != env.Never || o.dialer.isBootstrap(addr) || o.isTrustedAt(addr)
-	return session.Carriers{UDP: true, TCP: atOnce || needed && silent >= udpGrace}
+	return session.Transports{UDP: true, TCP: atOnce || needed && silent >= udpGrace}
 }
 
-// noteCarrier follows a handshake. The first that only TCP has answered speeds up the dials that come of it.
-func (o *Overlay) noteCarrier(c *contact) {
+// noteTransport follows a handshake. The first that only TCP has answered speeds up the dials that come of it.
+func (o *Overlay) noteTransport(c *contact) {
 	if f := &o.fallback; c.calledByTCP() && f.byTCP == 0 {
 		f.byTCP, f.tryAt = 1, o.env.Now()+f.pause
 	}
@@ -118,7 +118,7 @@ func (o *Overlay) reviseTransport() {
 	}
 }
 
-// redial calls some contacts again. Their sessions go on by whichever carrier answers.
+// redial calls some contacts again. Their sessions go on by whichever transport answers.
 func (o *Overlay) redial(most int, dial func(netip.AddrPort, int, func(*session.Session, error)) bool, due func(*contact) bool) {
 	now := o.env.Now()
 	for range most {

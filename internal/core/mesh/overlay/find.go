@@ -133,7 +133,7 @@ func (f *finder) onNodes(from *contact, m *wire.Nodes) {
 		f.env.Count("drop_malformed")
 	} else if !f.asker.Deliver(&from.Peer, m) {
 		f.env.Count("drop_stray_nodes")
-		f.host.enrolNamed(from, m.Contacts, false) // a roll call takes late answers too
+		f.host.enrolNamed(from, m.Contacts, false) // a crawl takes late answers too
 	}
 }
 

@@ -30,7 +30,7 @@ func (o *Overlay) Joined() bool { return o.join.settled }
 // SetBootstrap replaces the bootstrap addresses.
 func (o *Overlay) SetBootstrap(addrs []netip.AddrPort) {
 	for _, addr := range o.dialer.setSeeds(addrs) {
-		o.roll.add(rollEntry{Addr: addr})
+		o.crawl.add(crawlEntry{Addr: addr})
 	}
 	if o.transport.behindSentries {
 		o.replan()

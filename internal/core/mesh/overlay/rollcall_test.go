@@ -6,16 +6,16 @@ import (
 	"time"
 )
 
-// A roll call dials every address that the node is sent, so the node must not ask for many.
-func TestARollCallSeeksFewContactsAndTheTableFillsAfterIt(t *testing.T) {
+// A crawl dials every address that the node is sent, so the node must not ask for many.
+func TestACrawlSeeksFewContactsAndTheTableFillsAfterIt(t *testing.T) {
 	n := settledNet(t, 250)
 	node := n.add(false)
 	node.upMbit = 1000
-	node.start().CallRoll(nil)
+	node.start().Crawl(nil)
 	n.run(10 * time.Second)
 	neighbours := len(node.Within(node.id.Subtree(node.table.wide)))
 	beyond := 0
-	for _, addr := range node.roll.addresses() {
+	for _, addr := range node.crawl.addresses() {
 		if !node.id.Subtree(node.table.wide).Contains(n.byAddr[addr].id) {
 			beyond++
 		}
@@ -26,14 +26,14 @@ func TestARollCallSeeksFewContactsAndTheTableFillsAfterIt(t *testing.T) {
 	}
 	for _, c := range node.cells.all {
 		if c.fit < frugalQuota {
-			t.Errorf("a cell has %d contacts during the roll call", c.fit)
+			t.Errorf("a cell has %d contacts during the crawl", c.fit)
 		}
 	}
-	node.EndRollCall()
+	node.EndCrawl()
 	n.run(2 * time.Second)
 	for _, c := range node.cells.all {
 		if c.fit < node.cells.quota(c) {
-			t.Errorf("a cell has %d of %d contacts after the roll call", c.fit, node.cells.quota(c))
+			t.Errorf("a cell has %d of %d contacts after the crawl", c.fit, node.cells.quota(c))
 		}
 	}
 }
@@ -55,7 +55,7 @@ func TestAnIdleSessionWithALaggingCallerIsKeptLonger(t *testing.T) {
 }
 
 // The peers file and the store together name more nodes than the list of lost peers holds.
-func TestOnlyTheFirstRollCallHasEveryAddressOfTheLastRun(t *testing.T) {
+func TestOnlyTheFirstCrawlHasEveryAddressOfTheLastRun(t *testing.T) {
 	n := newNet(t)
 	holder := n.add(false).start()
 	remembered := []netip.AddrPort{holder.addr}
@@ -63,28 +63,28 @@ func TestOnlyTheFirstRollCallHasEveryAddressOfTheLastRun(t *testing.T) {
 		remembered = append(remembered, n.add(false).addr)
 	}
 	node := n.add(false).start(remembered...)
-	node.CallRoll(nil)
+	node.Crawl(nil)
 	n.run(time.Second)
 	if node.roster.byAddr[holder.addr] == nil {
 		t.Fatal("the first address was not dialed")
 	}
 
-	node.EndRollCall()
+	node.EndCrawl()
 	node.dialer.lost = nil // as when they have been given up
-	node.CallRoll(nil)
-	if len(node.roll.absent) > 0 {
-		t.Errorf("a later roll call waits for %d of them", len(node.roll.absent))
+	node.Crawl(nil)
+	if len(node.crawl.absent) > 0 {
+		t.Errorf("a later crawl waits for %d of them", len(node.crawl.absent))
 	}
 }
 
-func TestARollCallTakesABootstrapAddressThatComesLate(t *testing.T) {
+func TestACrawlTakesABootstrapAddressThatComesLate(t *testing.T) {
 	n := newNet(t)
 	n.found(1)
 	node := n.add(false).start()
-	node.CallRoll(nil)
+	node.Crawl(nil)
 	n.run(5 * time.Second)
 	node.SetBootstrap(append(n.bootstrap, n.add(false).addr))
-	if len(node.roll.absent) != 1 {
+	if len(node.crawl.absent) != 1 {
 		t.Error("the new address is not waited for")
 	}
 }

@@ -58,7 +58,7 @@ func TestASuspendPingsEveryPeerUnlessTheNodeIsMerelySlow(t *testing.T) {
 	}
 }
 
-func TestANodeThatLagsCallsTheRollSlowlyAndSaysSo(t *testing.T) {
+func TestANodeThatLagsCallsTheCrawlSlowlyAndSaysSo(t *testing.T) {
 	for turn, want := range map[time.Duration]int{time.Millisecond: 200, 1200 * time.Millisecond: fewAtOnce} {
 		n := settledNet(t, 8)
 		node := n.nodes[1]
@@ -72,11 +72,11 @@ func TestANodeThatLagsCallsTheRollSlowlyAndSaysSo(t *testing.T) {
 		for i := range byte(200) {
 			silent = append(silent, netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 99, 0, i + 1}), 7400))
 		}
-		node.CallRoll(silent)
+		node.Crawl(silent)
 		node.flush()
 		n.run(200 * time.Millisecond)
-		if node.roll.dialing != want || node.RollHeldBack() != (want == fewAtOnce) {
-			t.Errorf("after turns of %v it dials %d, and held back is %v", turn, node.roll.dialing, node.RollHeldBack())
+		if node.crawl.dialing != want || node.CrawlHeldBack() != (want == fewAtOnce) {
+			t.Errorf("after turns of %v it dials %d, and held back is %v", turn, node.crawl.dialing, node.CrawlHeldBack())
 		}
 	}
 }

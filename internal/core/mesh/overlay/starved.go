@@ -24,7 +24,7 @@ const (
 // Each return to a policed link makes the blocks of about half a minute late.
 var preferBackoff = env.Backoff{First: 10 * time.Minute, Last: 4 * time.Hour}
 
-// starvation is what a node knows of whether its carrier lets it keep up.
+// starvation is what a node knows of whether its transport lets it keep up.
 type starvation struct {
 	// arrears returns how many blocks the node lacks, or 0 unless most peers have long held some of them.
 	arrears  func() uint64
@@ -85,7 +85,7 @@ func (o *Overlay) onLeftUDP() {
 	}
 }
 
-// preferredCarriers gives TCP the first Hello. A peer that has no TCP port still answers the second.
-func preferredCarriers(silent time.Duration) session.Carriers {
-	return session.Carriers{UDP: silent >= udpGrace, TCP: true}
+// preferredTransports gives TCP the first Hello. A peer that has no TCP port still answers the second.
+func preferredTransports(silent time.Duration) session.Transports {
+	return session.Transports{UDP: silent >= udpGrace, TCP: true}
 }

@@ -61,7 +61,7 @@ type dial struct {
 	attempts  int // Hellos still to send
 	cookies   int
 	how       call
-	// cookieByTCP is the carrier of the latest Cookie.
+	// cookieByTCP is the transport of the latest Cookie.
 	cookieByTCP bool
 	// source is this host's address in its session with the peer, if that has a fixed one. The route from there
 	// may be gone, as when a VPN comes up, so only every second Hello leaves from it.
@@ -140,7 +140,7 @@ func (l *Layer) emitHello(d *dial) {
 		hello.Local = d.source
 	}
 	d.sent, d.hellos, d.detour = l.env.Now(), d.hellos+1, false
-	by := l.carriersOf(d)
+	by := l.transportsOf(d)
 	if by.UDP {
 		l.send(hello)
 	}

@@ -15,46 +15,46 @@ import (
 // until the table is filled, and each costs a handshake for every cell.
 const frugalQuota = 3
 
-// CallRoll begins a roll call, or has the nodes that are still absent from one dialed again. It adds
+// Crawl begins a crawl, or has the nodes that are still absent from one dialed again. It adds
 // the addresses that the overlay has to those given.
-func (o *Overlay) CallRoll(also []netip.AddrPort) {
-	o.roll.begin()
+func (o *Overlay) Crawl(also []netip.AddrPort) {
+	o.crawl.begin()
 	for _, s := range o.dialer.seeds {
-		o.roll.add(rollEntry{Addr: s.addr})
+		o.crawl.add(crawlEntry{Addr: s.addr})
 	}
 	if o.transport.behindSentries {
 		return
 	}
 	for _, addr := range also {
-		o.roll.add(rollEntry{Addr: wire.Canonical(addr)})
+		o.crawl.add(crawlEntry{Addr: wire.Canonical(addr)})
 	}
-	if !o.roll.anyEnded { // they may be more than the list of lost peers holds, and are out of date after one call
+	if !o.crawl.anyEnded { // they may be more than the list of lost peers holds, and are out of date after one call
 		for _, addr := range o.dialer.remembered {
-			o.roll.add(rollEntry{Addr: addr})
+			o.crawl.add(crawlEntry{Addr: addr})
 		}
 	}
 	for _, p := range slices.Backward(o.dialer.lost) {
-		o.roll.add(rollEntry{Addr: p.addr})
+		o.crawl.add(crawlEntry{Addr: p.addr})
 	}
 	for _, p := range o.dialer.referrals {
-		o.roll.add(rollEntry{Addr: p.addr, Named: true})
+		o.crawl.add(crawlEntry{Addr: p.addr, Named: true})
 	}
 	for _, c := range o.cells.all {
 		for _, h := range c.replacements {
-			o.roll.add(rollEntry{Addr: h.Addr, Top: h.Top, Named: true})
+			o.crawl.add(crawlEntry{Addr: h.Addr, Top: h.Top, Named: true})
 		}
 	}
 }
 
-// ResetRollCall counts every node of an open roll call as absent again.
-func (o *Overlay) ResetRollCall() { o.roll.reset() }
+// ResetCrawl counts every node of an open crawl as absent again.
+func (o *Overlay) ResetCrawl() { o.crawl.reset() }
 
-// EndRollCall stops the dialing. Sessions that neither end keeps then close as usual.
-func (o *Overlay) EndRollCall() { o.roll.end() }
+// EndCrawl stops the dialing. Sessions that neither end keeps then close as usual.
+func (o *Overlay) EndCrawl() { o.crawl.end() }
 
-// AllPresent reports whether the roll call has reached every node, and no more addresses are on their way.
+// AllPresent reports whether the crawl has reached every node, and no more addresses are on their way.
 func (o *Overlay) AllPresent() bool {
-	return o.join.settled && o.finder.open == 0 && o.roll.complete()
+	return o.join.settled && o.finder.open == 0 && o.crawl.complete()
 }
 
 // Recall has a peer whose session has ended dialed again, unless it is behind NAT.
@@ -63,12 +63,12 @@ func (o *Overlay) Recall(p *peer.Peer) {
 	if !c.dialable() && (c.introduced || !c.dialed) {
 		return
 	}
-	o.roll.recall(rollEntry{Addr: c.dialAddr(), Top: c.ID.Top(), Named: true})
+	o.crawl.recall(crawlEntry{Addr: c.dialAddr(), Top: c.ID.Top(), Named: true})
 }
 
-// CallMissing adds to the roll call the nodes that a peer has lost touch with. It names those to nobody
+// CrawlMissing adds to the crawl the nodes that a peer has lost touch with. It names those to nobody
 // otherwise, yet they may be just back from a partition, with blocks that only they have.
-func (o *Overlay) CallMissing(p *peer.Peer) {
+func (o *Overlay) CrawlMissing(p *peer.Peer) {
 	if !o.transport.behindSentries {
 		o.finder.ask(contactOf(p), wire.Find{Order: wire.Missing, Limit: maxFound}, func([]wire.Contact, bool) {})
 	}
@@ -104,22 +104,22 @@ func (o *Overlay) IsOwn(addr netip.AddrPort) bool {
 // FoundAt returns the key of the node that has answered at an address of Config.Remembered, or zero.
 func (o *Overlay) FoundAt(addr netip.AddrPort) ident.Key { return o.dialer.foundAt[addr] }
 
-// frugal reports whether the node puts off the search for more and better contacts than a broadcast needs. A roll
+// frugal reports whether the node puts off the search for more and better contacts than a broadcast needs. A crawl
 // call dials every address that such a search brings, and a node that lags has no time for the handshakes, nor a full link room.
 func (o *Overlay) frugal() bool {
-	return o.roll.open || o.env.Lag() >= heavyLag || o.neighbourLag.QueueDelay() > 0
+	return o.crawl.open || o.env.Lag() >= heavyLag || o.neighbourLag.QueueDelay() > 0
 }
 
-// RollHeldBack reports whether some nodes have yet to be dialed because this one is short of CPU.
-func (o *Overlay) RollHeldBack() bool { return o.roll.heldBack() }
+// CrawlHeldBack reports whether some nodes have yet to be dialed because this one is short of CPU.
+func (o *Overlay) CrawlHeldBack() bool { return o.crawl.heldBack() }
 
-// present reports whether a node of the roll call has a session, or is this one.
-func (o *Overlay) present(n rollEntry) bool {
+// present reports whether a node of the crawl has a session, or is this one.
+func (o *Overlay) present(n crawlEntry) bool {
 	there := o.roster.byAddr[n.Addr]
 	return there != nil && n.mayBe(there.ID) || n.Top != 0 && o.roster.get(n.Top) != nil || o.IsOwn(n.Addr)
 }
 
-func (o *Overlay) onRollDialed(n rollEntry, s *session.Session, err error) {
+func (o *Overlay) onCrawlDialed(n crawlEntry, s *session.Session, err error) {
 	if errors.Is(err, session.ErrSelf) {
 		o.dialer.noteOwn(n.Addr)
 	} else if err == nil {
@@ -131,14 +131,14 @@ func (o *Overlay) onRollDialed(n rollEntry, s *session.Session, err error) {
 	}
 }
 
-// enrolNamed adds the contacts that a peer has named to the roll call.
+// enrolNamed adds the contacts that a peer has named to the crawl.
 func (o *Overlay) enrolNamed(from *contact, named []wire.Contact, punchable bool) {
-	if !o.roll.open {
+	if !o.crawl.open {
 		return
 	}
 	for _, h := range named {
 		if h.Top != o.self.Top() && meaningful(h.Addr, from.Addr) {
-			o.roll.add(rollEntry{Addr: h.Addr, Top: h.Top, Named: true, Punchable: punchable})
+			o.crawl.add(crawlEntry{Addr: h.Addr, Top: h.Top, Named: true, Punchable: punchable})
 		}
 	}
 }

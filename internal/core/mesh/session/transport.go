@@ -7,14 +7,14 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// Keys travel by the carrier that their handshake came by: UDP, or a TCP connection. So a session changes its carrier as it
+// Keys travel by the transport that their handshake came by: UDP, or a TCP connection. So a session changes its transport as it
 // changes its address, by a new handshake. A dial may send its Hello by both, and takes the first answer.
 
-// Carriers is some of the two.
-type Carriers struct{ UDP, TCP bool }
+// Transports is some of the two.
+type Transports struct{ UDP, TCP bool }
 
-// ChooseCarriers says how a Hello leaves for an address that has been silent for some time.
-type ChooseCarriers func(addr netip.AddrPort, silent time.Duration) Carriers
+// ChooseTransports says how a Hello leaves for an address that has been silent for some time.
+type ChooseTransports func(addr netip.AddrPort, silent time.Duration) Transports
 
 // IsData reports whether a sealed datagram belongs to a session, and not to a handshake.
 func IsData(datagram []byte) bool { return len(datagram) > 0 && kind(datagram[0]) == kindData }
@@ -29,19 +29,19 @@ func (l *Layer) DialTCP(addr netip.AddrPort, attempts int, done func(*Session, e
 	return l.dials[addr] == nil && l.dial(addr, attempts, callTCP, done)
 }
 
-// carriersOf returns how a dial's next Hello leaves.
-func (l *Layer) carriersOf(d *dial) Carriers {
+// transportsOf returns how a dial's next Hello leaves.
+func (l *Layer) transportsOf(d *dial) Transports {
 	switch {
 	case wire.IsTCPCaller(d.addr):
-		return Carriers{TCP: true}
+		return Transports{TCP: true}
 	case d.cookies > 0: // which holds for one source alone
-		return Carriers{UDP: !d.cookieByTCP, TCP: d.cookieByTCP}
+		return Transports{UDP: !d.cookieByTCP, TCP: d.cookieByTCP}
 	case d.how == callTCP:
-		return Carriers{TCP: true}
-	case d.how == callUDP || d.how == callPunch || l.chooseCarriers == nil:
-		return Carriers{UDP: true}
+		return Transports{TCP: true}
+	case d.how == callUDP || d.how == callPunch || l.chooseTransports == nil:
+		return Transports{UDP: true}
 	}
-	return l.chooseCarriers(d.addr, l.env.Now()-d.began)
+	return l.chooseTransports(d.addr, l.env.Now()-d.began)
 }
 
 // onHangup takes the end of a connection. The end that made it calls again at once, or it would miss all that is pushed

@@ -29,7 +29,7 @@ type remote struct {
 	end  context.CancelFunc
 
 	pending     []wire.Message // not yet with the core
-	released    int            // the carrier's next flush takes so many of them
+	released    int            // the packetConn's next flush takes so many of them
 	corkers     []*connection  // that have ever been corked
 	unsent      int
 	room        sync.Cond
@@ -73,7 +73,7 @@ func (h *Host) Deliver(from *tunnel.Path, data []byte) tunnel.Fate {
 		p.from = sharing{h.remoteOf(from)}
 	}
 	select {
-	case h.carrier.in <- p:
+	case h.packetConn.in <- p:
 		return tunnel.Taken
 	default:
 		return tunnel.Dropped
@@ -129,8 +129,8 @@ type packet struct {
 	data []byte
 }
 
-// carrier is the tunnel as a net.PacketConn.
-type carrier struct {
+// packetConn is the tunnel as a net.PacketConn.
+type packetConn struct {
 	host    *Host
 	in      chan packet
 	work    chan struct{} // holds a token when there is something for the core
@@ -144,8 +144,8 @@ type carrier struct {
 	counts  map[env.Counter]int
 }
 
-func (c *carrier) open(h *Host) {
-	*c = carrier{
+func (c *packetConn) open(h *Host) {
+	*c = packetConn{
 		host: h, in: make(chan packet, inQueue), work: make(chan struct{}, 1), stopped: make(chan struct{}), counts: map[env.Counter]int{},
 	}
 	c.life, c.end = context.WithCancel(context.Background())
@@ -163,7 +163,7 @@ func (c *carrier) open(h *Host) {
 	}()
 }
 
-func (c *carrier) wake() {
+func (c *packetConn) wake() {
 	select {
 	case c.work <- struct{}{}:
 	default:
@@ -171,7 +171,7 @@ func (c *carrier) wake() {
 }
 
 // count adds to one of the node's counters. The caller holds the host's mutex.
-func (c *carrier) count(name env.Counter) {
+func (c *packetConn) count(name env.Counter) {
 	c.counts[name]++
 	c.wake()
 }
@@ -181,15 +181,15 @@ func (h *Host) Count(name env.Counter, n int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if n > 0 && h.start() == nil {
-		if len(h.carrier.counts) == 0 {
-			h.carrier.counted.Reset(countWithin)
+		if len(h.packetConn.counts) == 0 {
+			h.packetConn.counted.Reset(countWithin)
 		}
-		h.carrier.counts[name] += n
+		h.packetConn.counts[name] += n
 	}
 }
 
 // release has a remote's pending packets go to the core. The caller holds the host's mutex.
-func (c *carrier) release(r *remote) {
+func (c *packetConn) release(r *remote) {
 	if len(r.pending) > 0 && r.released == 0 {
 		c.pending = append(c.pending, r)
 		c.wake()
@@ -198,7 +198,7 @@ func (c *carrier) release(r *remote) {
 }
 
 // flush runs on the core's goroutine.
-func (c *carrier) flush() {
+func (c *packetConn) flush() {
 	h := c.host
 	h.mu.Lock()
 	remotes, runs := c.pending, make([][]wire.Message, len(c.pending))
@@ -216,8 +216,8 @@ func (c *carrier) flush() {
 	}
 }
 
-// drain waits until all packets have left, or the carrier is stopped.
-func (c *carrier) drain() {
+// drain waits until all packets have left, or the packetConn is stopped.
+func (c *packetConn) drain() {
 	h := c.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -229,7 +229,7 @@ func (c *carrier) drain() {
 }
 
 // stop ends every wait, and drops what is written from now on.
-func (c *carrier) stop() {
+func (c *packetConn) stop() {
 	c.host.mu.Lock()
 	defer c.host.mu.Unlock()
 	c.end()
@@ -238,12 +238,12 @@ func (c *carrier) stop() {
 	}
 }
 
-func (c *carrier) carries(to *remote) bool {
+func (c *packetConn) carries(to *remote) bool {
 	return c.life.Err() == nil && c.host.remotes[to.Path] == to
 }
 
 // ReadFrom implements net.PacketConn.
-func (c *carrier) ReadFrom(b []byte) (int, net.Addr, error) {
+func (c *packetConn) ReadFrom(b []byte) (int, net.Addr, error) {
 	select {
 	case p := <-c.in:
 		return copy(b, p.data), p.from, nil
@@ -253,7 +253,7 @@ func (c *carrier) ReadFrom(b []byte) (int, net.Addr, error) {
 }
 
 // WriteTo implements net.PacketConn.
-func (c *carrier) WriteTo(b []byte, addr net.Addr) (int, error) {
+func (c *packetConn) WriteTo(b []byte, addr net.Addr) (int, error) {
 	to, m := remoteAt(addr), &wire.Packet{Data: bytes.Clone(b)}
 	c.host.mu.Lock()
 	defer c.host.mu.Unlock()
@@ -272,10 +272,10 @@ func (c *carrier) WriteTo(b []byte, addr net.Addr) (int, error) {
 // The rest of net.PacketConn. quic-go sets a deadline only to end a read, which stop has done by then.
 // It logs a warning if it cannot set the buffers.
 
-func (c *carrier) LocalAddr() net.Addr            { return Addr(c.host.config.Self) }
-func (*carrier) Close() error                     { return nil }
-func (*carrier) SetDeadline(time.Time) error      { return nil }
-func (*carrier) SetReadDeadline(time.Time) error  { return nil }
-func (*carrier) SetWriteDeadline(time.Time) error { return nil }
-func (*carrier) SetReadBuffer(int) error          { return nil }
-func (*carrier) SetWriteBuffer(int) error         { return nil }
+func (c *packetConn) LocalAddr() net.Addr            { return Addr(c.host.config.Self) }
+func (*packetConn) Close() error                     { return nil }
+func (*packetConn) SetDeadline(time.Time) error      { return nil }
+func (*packetConn) SetReadDeadline(time.Time) error  { return nil }
+func (*packetConn) SetWriteDeadline(time.Time) error { return nil }
+func (*packetConn) SetReadBuffer(int) error          { return nil }
+func (*packetConn) SetWriteBuffer(int) error         { return nil }

@@ -15,7 +15,7 @@ import (
 // beside nodes that it has no session with. It then calls the addresses that it has come across.
 // So does a node that restarts and finds few of its peers.
 const (
-	maxAcquaintances = 128
+	addressBookSize = 128
 	// Each address gets callHellos in a round.
 	callHellos = 2
 )
@@ -23,9 +23,9 @@ const (
 // callBackoff is the pause between rounds. It grows, because anybody can name any address.
 var callBackoff = env.Backoff{First: 3 * time.Second, Last: 10 * time.Minute}
 
-// acquaintances is the addresses of nodes that peers have named, or whose sessions ended in good standing or
+// addressBook is the addresses of nodes that peers have named, or whose sessions ended in good standing or
 // with the last run. They are only dialed, and count in no quorum.
-type acquaintances struct {
+type addressBook struct {
 	addrs []netip.AddrPort // oldest first
 	// needed says that some may be in no other list: they are from the last run, or the node has had a contact.
 	// Until then its join is dialing all that it is told of.
@@ -34,23 +34,23 @@ type acquaintances struct {
 	next   env.Time
 }
 
-func (a *acquaintances) add(addr netip.AddrPort) {
+func (a *addressBook) add(addr netip.AddrPort) {
 	if !slices.Contains(a.addrs, addr) {
-		a.addrs = env.AppendLatest(a.addrs, maxAcquaintances, addr)
+		a.addrs = env.AppendLatest(a.addrs, addressBookSize, addr)
 	}
 }
 
 // addIfFew is add for a node that is said to be behind NAT, and may only lack proof that it is not.
 // That chance is worth a call only if few others are known, and it is the first to go.
-func (a *acquaintances) addIfFew(addr netip.AddrPort) {
+func (a *addressBook) addIfFew(addr netip.AddrPort) {
 	if len(a.addrs) < fewPeers && !slices.Contains(a.addrs, addr) {
 		a.addrs = slices.Insert(a.addrs, 0, addr)
 	}
 }
 
 // recall takes the addresses of the last run. If it has remembered peers too, those get the first pause to answer.
-func (a *acquaintances) recall(c Config) {
-	for _, addr := range c.Acquaintances {
+func (a *addressBook) recall(c Config) {
+	for _, addr := range c.AddressBook {
 		a.add(wire.Canonical(addr))
 	}
 	a.needed = len(a.addrs) > 0
@@ -59,10 +59,10 @@ func (a *acquaintances) recall(c Config) {
 	}
 }
 
-// Acquaintances returns addresses for Config.Acquaintances. Those of the present sessions are the last to be left out,
+// AddressBook returns addresses for Config.AddressBook. Those of the present sessions are the last to be left out,
 // however briefly their peers were met, and of those the dialable ones.
-func (o *Overlay) Acquaintances() []netip.AddrPort {
-	all := acquaintances{addrs: slices.Clone(o.dialer.acquaintances.addrs)}
+func (o *Overlay) AddressBook() []netip.AddrPort {
+	all := addressBook{addrs: slices.Clone(o.dialer.addressBook.addrs)}
 	for _, dialable := range []bool{false, true} {
 		for _, c := range o.roster.items {
 			if addr := c.dialAddr(); c.dialable() == dialable && !c.flags.Has(wire.Private) && !wire.IsTCPCaller(addr) {
@@ -74,7 +74,7 @@ func (o *Overlay) Acquaintances() []netip.AddrPort {
 	return all.addrs
 }
 
-// askForNewcomers gets some acquaintances for a new node that depends on the only bootstrap node alone.
+// askForNewcomers gets some known addresses for a new node that depends on the only bootstrap node alone.
 // They may be behind NAT, so a restart would wait for them in vain.
 func (o *Overlay) askForNewcomers(seed *contact) {
 	if !o.reach.restarted && !o.reach.listed && len(o.dialer.seeds) <= 2 && len(o.roster.items) == 1 { // it may have an address of each family
@@ -94,9 +94,9 @@ func (d *dialer) deserted() bool {
 	return d.live.cutOff || answering == 0 || answering < fewPeers && (2*answering <= len(d.table.items) || d.reach.justRestarted())
 }
 
-// callAcquaintances dials all that have no session, if the node is deserted and a round is due.
-func (d *dialer) callAcquaintances() {
-	a, now := &d.acquaintances, d.env.Now()
+// dialAddressBook dials all that have no session, if the node is deserted and a round is due.
+func (d *dialer) dialAddressBook() {
+	a, now := &d.addressBook, d.env.Now()
 	a.needed = a.needed || len(d.table.items) > 0
 	if !a.needed || d.transport.behindSentries || !d.deserted() {
 		a.pause, a.next = 0, min(a.next, now+callBackoff.First)
@@ -114,7 +114,7 @@ func (d *dialer) callAcquaintances() {
 		}
 		d.transport.sessions.Dial(addr, callHellos, func(s *session.Session, err error) {
 			if err == nil {
-				d.onAcquaintanceFound(contactOf(&s.Peer))
+				d.onKnownNodeFound(contactOf(&s.Peer))
 			} else if firstRound {
 				d.keepReferral(addr) // the rounds are soon further apart than a block may wait
 			}
@@ -122,9 +122,9 @@ func (d *dialer) callAcquaintances() {
 	}
 }
 
-// onAcquaintanceFound takes an answer where the contacts give none. The fault is then not in the node's own link,
+// onKnownNodeFound takes an answer where the contacts give none. The fault is then not in the node's own link,
 // so it does not wake: that would clear the silent contacts, and let them keep their places.
-func (d *dialer) onAcquaintanceFound(c *contact) {
+func (d *dialer) onKnownNodeFound(c *contact) {
 	d.live.noteAnswer()
 	if d.host.lookAround() {
 		d.host.enterThrough(c)

@@ -13,22 +13,22 @@ import (
 )
 
 const (
-	// maxRoll bounds the addresses of one roll call. A join among 10,000 nodes learns of under 1,000.
-	maxRoll = 4096
-	// rollDials is how often one call dials an address that stays silent.
-	rollDials = 2
-	// rollAtOnce leaves half of the session layer's dials to the table.
-	rollAtOnce = 256
+	// maxCrawl bounds the addresses of one crawl. A join among 10,000 nodes learns of under 1,000.
+	maxCrawl = 4096
+	// crawlDials is how often one crawl dials an address that stays silent.
+	crawlDials = 2
+	// crawlAtOnce leaves half of the session layer's dials to the table.
+	crawlAtOnce = 256
 	// heavyLag is the lag from which only fewAtOnce are under way. Each answer is more work, and makes the next turn longer.
 	heavyLag = 500 * time.Millisecond
 	// fewAtOnce is the limit of dials at heavyLag.
 	fewAtOnce = 32
-	// rollRecheck is how often the absent nodes are looked for among the sessions, which they may open themselves.
-	rollRecheck = 100 * time.Millisecond
+	// crawlRecheck is how often the absent nodes are looked for among the sessions, which they may open themselves.
+	crawlRecheck = 100 * time.Millisecond
 )
 
-// rollEntry is one entry of the roll.
-type rollEntry struct {
+// crawlEntry is one entry of the crawl.
+type crawlEntry struct {
 	Addr  netip.AddrPort
 	Top   uint64 // of its ID, if a peer named it
 	Named bool   // by a peer, who could name anybody's address
@@ -37,94 +37,94 @@ type rollEntry struct {
 }
 
 // mayBe reports whether a node that answers at the address is the one that is meant. Addresses change hands.
-func (n rollEntry) mayBe(id ident.ID) bool { return n.Top == 0 || n.Top == id.Top() }
+func (n crawlEntry) mayBe(id ident.ID) bool { return n.Top == 0 || n.Top == id.Top() }
 
-// rollHost is what a roll needs from the rest of the overlay.
-type rollHost interface {
+// crawlHost is what a crawl needs from the rest of the overlay.
+type crawlHost interface {
 	// present reports whether a node has a session, or is this one.
-	present(rollEntry) bool
-	// onRollDialed is told how each dial has ended.
-	onRollDialed(rollEntry, *session.Session, error)
+	present(crawlEntry) bool
+	// onCrawlDialed is told how each dial has ended.
+	onCrawlDialed(crawlEntry, *session.Session, error)
 }
 
-// roll opens a session with every node whose address it is given, so that a node that starts can ask them all
+// crawl opens a session with every node whose address it is given, so that a node that starts can ask them all
 // for their blocks. The routing table needs only some of them. It can be begun again after it has ended.
 //
 // Invariants:
 //   - An address is absent from when it is added until a session with its node has been open.
 //   - A call that had no room for an address is never complete.
-type roll struct {
+type crawl struct {
 	env       *env.Env
 	transport *transport
-	host      rollHost
+	host      crawlHost
 
 	open, anyEnded bool
-	known          map[netip.AddrPort]*absentee
-	absent         []*absentee
+	known          map[netip.AddrPort]*unreached
+	absent         []*unreached
 	overflow       bool // some addresses were left out
 	dialing        int
 	named          env.Bucket // dials to addresses that peers have named
 	timer          *env.Timer
 }
 
-type absentee struct {
-	rollEntry
+type unreached struct {
+	crawlEntry
 	dials   int // that are left
 	dialing bool
 	reached bool
 }
 
-func newRoll(s shared, host rollHost) *roll {
-	r := &roll{env: s.env, transport: s.transport, host: host}
+func newCrawl(s shared, host crawlHost) *crawl {
+	r := &crawl{env: s.env, transport: s.transport, host: host}
 	r.timer = s.env.NewTimer(r.dial)
 	return r
 }
 
 // begin opens the call, or has the nodes that are still absent from an open one dialed again.
-func (r *roll) begin() {
+func (r *crawl) begin() {
 	if !r.open {
-		r.open, r.known = true, map[netip.AddrPort]*absentee{}
+		r.open, r.known = true, map[netip.AddrPort]*unreached{}
 	}
 	for _, a := range r.absent {
-		a.dials = rollDials
+		a.dials = crawlDials
 	}
 }
 
 // reset counts every node as absent again.
-func (r *roll) reset() {
+func (r *crawl) reset() {
 	r.absent = nil
 	for _, addr := range r.addresses() {
-		r.markAbsent(r.known[addr].rollEntry)
+		r.markAbsent(r.known[addr].crawlEntry)
 	}
 }
 
-// end stops the dialing, and forgets the roll.
-func (r *roll) end() {
+// end stops the dialing, and forgets the crawl.
+func (r *crawl) end() {
 	r.open, r.known, r.absent, r.overflow = false, nil, nil, false
 	r.anyEnded = true
 }
 
 // complete reports whether every node that was added has been reached.
-func (r *roll) complete() bool { return len(r.absent) == 0 && !r.overflow }
+func (r *crawl) complete() bool { return len(r.absent) == 0 && !r.overflow }
 
-// addresses returns every address on the roll, reached or not, in order.
-func (r *roll) addresses() []netip.AddrPort {
+// addresses returns every address in the crawl, reached or not, in order.
+func (r *crawl) addresses() []netip.AddrPort {
 	return slices.SortedFunc(maps.Keys(r.known), netip.AddrPort.Compare)
 }
 
 // heldBack reports whether some nodes have yet to be dialed because this one is short of CPU.
-func (r *roll) heldBack() bool {
-	return r.limit() < rollAtOnce && r.dialing >= fewAtOnce &&
-		slices.ContainsFunc(r.absent, func(a *absentee) bool { return a.dials == rollDials && !a.Punchable })
+func (r *crawl) heldBack() bool {
+	return r.limit() < crawlAtOnce && r.dialing >= fewAtOnce &&
+		slices.ContainsFunc(r.absent, func(a *unreached) bool { return a.dials == crawlDials && !a.Punchable })
 }
 
-// add puts a node on the roll of an open call, unless its address has been on it.
-func (r *roll) add(n rollEntry) {
+// add puts a node in an open crawl, unless its address has been in it.
+func (r *crawl) add(n crawlEntry) {
 	switch old := r.known[n.Addr]; {
 	case !r.open:
 	case old != nil:
 		old.Punchable = old.Punchable && n.Punchable
-	case len(r.known) >= maxRoll:
+	case len(r.known) >= maxCrawl:
 		r.overflow = true
 		r.env.Count("drop_roll_full")
 	default:
@@ -133,30 +133,30 @@ func (r *roll) add(n rollEntry) {
 }
 
 // recall is add for a node that may have been reached before.
-func (r *roll) recall(n rollEntry) {
-	if !slices.ContainsFunc(r.absent, func(a *absentee) bool { return a.Addr == n.Addr }) {
+func (r *crawl) recall(n crawlEntry) {
+	if !slices.ContainsFunc(r.absent, func(a *unreached) bool { return a.Addr == n.Addr }) {
 		delete(r.known, n.Addr)
 		r.add(n)
 	}
 }
 
-func (r *roll) markAbsent(n rollEntry) {
-	a := &absentee{rollEntry: n, dials: rollDials}
+func (r *crawl) markAbsent(n crawlEntry) {
+	a := &unreached{crawlEntry: n, dials: crawlDials}
 	r.known[n.Addr], r.absent = a, append(r.absent, a)
 	r.timer.Within(0)
 }
 
 // limit returns how many dials may be under way.
-func (r *roll) limit() int {
+func (r *crawl) limit() int {
 	if r.env.Lag() >= heavyLag {
 		return fewAtOnce
 	}
-	return rollAtOnce
+	return crawlAtOnce
 }
 
 // dial strikes off the nodes that are present, and dials the others.
-func (r *roll) dial() {
-	r.absent = slices.DeleteFunc(r.absent, func(a *absentee) bool { return a.reached || r.host.present(a.rollEntry) })
+func (r *crawl) dial() {
+	r.absent = slices.DeleteFunc(r.absent, func(a *unreached) bool { return a.reached || r.host.present(a.crawlEntry) })
 	for _, a := range r.absent {
 		if r.dialing >= r.limit() {
 			break
@@ -174,14 +174,14 @@ func (r *roll) dial() {
 		}
 	}
 	if len(r.absent) > 0 {
-		r.timer.Within(rollRecheck)
+		r.timer.Within(crawlRecheck)
 	}
 }
 
-func (r *roll) onDialed(a *absentee, s *session.Session, err error) {
+func (r *crawl) onDialed(a *unreached, s *session.Session, err error) {
 	r.dialing--
 	r.timer.Within(0)
 	a.dialing = false
 	a.reached = !errors.Is(err, session.ErrSilent) && !errors.Is(err, session.ErrRefused) && (err != nil || a.mayBe(s.ID))
-	r.host.onRollDialed(a.rollEntry, s, err)
+	r.host.onCrawlDialed(a.crawlEntry, s, err)
 }

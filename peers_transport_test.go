@@ -171,6 +171,25 @@ func TestAValidatorReachesItsSentriesAndTrustedNodesOverTCP(t *testing.T) {
 	})
 }
 
+// A check of its reach would have the sentry tell strangers its address.
+func TestAValidatorThatIsBackOnUDPStaysHidden(t *testing.T) {
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := autoNet(t, 6)
+		sentry, validator := net.Members[0], net.Members[5]
+		sentry.Config.PrivatePeers = []larkcast.Key{keyOf(t, validator)}
+		validator.Config.Sentries, validator.Config.Bootstrap = []string{sentry.Config.Listen}, []string{}
+		net.StartAll()
+		cutOff(validator, true)
+		awaitTransport(t, validator, larkcast.TransportTCP, 40*time.Second)
+		cutOff(validator, false)
+		awaitTransport(t, validator, larkcast.TransportUDP, 15*time.Second)
+		time.Sleep(time.Minute)
+		if s := statusOf(t, validator); s.Drops["not_sentry"] > 0 || s.Peers.Reach != "unknown" {
+			t.Errorf("strangers have sent the validator %d datagrams, and its reach is %s", s.Drops["not_sentry"], s.Peers.Reach)
+		}
+	})
+}
+
 func TestANodeOnTCPIsBackSoonAfterItsPeersRestart(t *testing.T) {
 	nodetest.Virtual(t, func(t *testing.T) {
 		net := autoNet(t, 4)

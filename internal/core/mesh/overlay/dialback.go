@@ -20,7 +20,7 @@ const (
 
 // onCheck helps a peer to find out whether it is behind NAT.
 func (r *reachability) onCheck(from *contact, m *wire.Check) {
-	if wire.IsTCPCaller(from.Addr) || !r.transport.afford(from, checkCost) {
+	if wire.IsTCPCaller(from.Addr) || from.flags.Has(wire.Private) || !r.transport.afford(from, checkCost) {
 		return
 	}
 	addr := from.dialAddr()
@@ -91,7 +91,7 @@ func (r *reachability) sparedFromDialingBack(suitable func(*contact) bool) (spar
 
 func (r *reachability) onDialBack(from *contact, m *wire.DialBack) {
 	if !r.transport.afford(from, 1) || !meaningful(m.Addr, from.Addr) || r.roster.get(m.Top) != nil || r.roster.byAddr[m.Addr] != nil ||
-		r.transport.behindSentries || r.onTCP {
+		r.closed() {
 		return
 	}
 	// The asker may call next. Some routers would answer it through the dial-back's mapping, from an address that it did not call.

@@ -150,7 +150,7 @@ func (l *losses) drop(vote *wire.Vote, cause env.Counter, wall uint64) {
 	}
 	index, unlisted := vote.Time>>slotBits, cause == "drop_vote_unlisted_voter"
 	c, record := l.of(index, wall), droppedUntimely
-	known := c == nil && !unlisted && l.knownAlready(vote, wall)
+	known := !unlisted && (c == nil && l.knownAlready(vote, wall) || c != nil && l.window.mayHaveEvicted(vote))
 	if known || l.came(vote, wall, l.roll.lists(tagOf(&vote.Voter))) {
 		record = droppedCounted
 	}

@@ -189,3 +189,37 @@ func TestAVoteThatIsDroppedAndThenQueuedHidesNoLoss(t *testing.T) {
 		t.Errorf("of two votes one was dropped, %d are delivered and %d never came", len(n.got), counted)
 	}
 }
+
+// Large votes fill half of the window's memory within seconds, and it then forgets slots whose losses are still being counted.
+func TestALateCopyOfAVoteThatMadeRoomIsNoLoss(t *testing.T) {
+	for _, had := range []bool{true, false} {
+		w := newWorld(t, 3, 0)
+		w.run(2 * Window)
+		n, peer := w.nodes[0], w.nodes[1]
+		vote := peer.sign(w.ballot(100), peer.wall())
+		give := func(to, from *node) { to.hear(from, &wire.VoteBatch{Votes: []*wire.Vote{vote}}) }
+		n.hear(peer, &wire.VoteBatch{Votes: []*wire.Vote{peer.sign(w.ballot(100), peer.wall())}})
+		if give(peer, w.nodes[2]); had {
+			give(n, peer)
+		}
+		for _, other := range w.nodes[1:] {
+			other.filter = func(m wire.Message) wire.Message {
+				if batch, is := m.(*wire.VoteBatch); is && batch.Answer {
+					return nil
+				}
+				return m
+			}
+		}
+		w.run(Window)
+		n.window.bytes += maxHeldBytes / 2
+		w.run(grace / 2)
+		n.window.bytes -= maxHeldBytes / 2
+		if n.window.find(vote) != nil {
+			t.Fatal("the vote has not made room")
+		}
+		give(n, peer)
+		if w.run(time.Minute); (n.missed == 0) != had {
+			t.Errorf("it had the vote: %v, and was told of %d missed: %v", had, n.missed, n.env.Counts())
+		}
+	}
+}

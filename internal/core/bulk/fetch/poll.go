@@ -48,12 +48,14 @@ func (f *Fetcher) Poll(h *block.Header, least int, result func(serve.Spread)) {
 				f.Uplink.Send(to, wire.Control, seek)
 			}
 		}
+		whole := p.count(func(o *wire.Offer) bool { return o.Whole })
+		few := 2*whole <= len(p.asked) && whole*len(contacts) <= fewHolders*len(p.asked)
 		switch {
 		case now >= end:
 			delete(f.polls, ref)
-		case p.enough(func(o *wire.Offer) bool { return o.Whole }):
+		case whole >= pollHolders && (!few || hurried || now >= p.answeredBy):
 			delete(f.polls, ref)
-			result(serve.Spread{Whole: true})
+			result(serve.Spread{Whole: true, Few: few})
 		case len(p.asked) == PollSize && p.size == PollSize && now >= p.answeredBy && p.inconclusive():
 			p.size = 2 * PollSize
 			step()
@@ -61,7 +63,7 @@ func (f *Fetcher) Poll(h *block.Header, least int, result func(serve.Spread)) {
 			delete(f.polls, ref)
 			spread := wire.NewStripes(stripes)
 			for i := range stripes {
-				if p.enough(func(o *wire.Offer) bool { return o.Stripes.Has(i) }) {
+				if p.count(func(o *wire.Offer) bool { return o.Stripes.Has(i) }) >= pollHolders {
 					spread.Add(i)
 				}
 			}
@@ -86,13 +88,12 @@ func (p *poll) inconclusive() bool {
 	return len(p.offers) > 0 && len(p.offers) < pollHolders
 }
 
-// enough reports whether pollHolders of the offers match.
-func (p *poll) enough(match func(*wire.Offer) bool) bool {
-	n := 0
+// count returns how many of the offers match.
+func (p *poll) count(match func(*wire.Offer) bool) (n int) {
 	for _, o := range p.offers {
 		if match(o) {
 			n++
 		}
 	}
-	return n >= pollHolders
+	return n
 }

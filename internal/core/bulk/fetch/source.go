@@ -61,6 +61,7 @@ type source struct {
 	restUntil  env.Time
 	failures   int      // in a row
 	failed     env.Time // when the latest counted
+	busy       env.Time // when it last refused an old block for want of upload
 	served     env.Time // when a pulled shred was last verified
 	used       env.Time // when it was last looked up or asked
 	heard      env.Time // when the latest message of an answer came

@@ -23,7 +23,8 @@ const (
 
 // Spread is what a poll of the contacts has found of a block.
 type Spread struct {
-	Whole   bool         // several have all of it; if so, nothing else is set
+	Whole   bool         // several have all of it; if so, only Few may be set too
+	Few     bool         // they are few among all contacts, and not most of them
 	Begun   bool         // one has some of it
 	Stripes wire.Stripes // those that several have
 }
@@ -33,6 +34,8 @@ type Spread struct {
 type firstCopies struct {
 	blocks map[block.Ref]*polled
 	polls  env.Bucket
+	// scarceUntil is how long other blocks are taken to be as scarce as the one that was polled last.
+	scarceUntil env.Time
 }
 
 // polled is what the contacts have said of a block.
@@ -41,32 +44,47 @@ type polled struct {
 	at     env.Time
 	free   int  // bytes sent
 	moved  bool // some were sent since the poll
-	whole  bool
-	out    wire.Stripes // those that had spread by then, or have been sent since
+	whole  bool // at more than a few
+	// rare says that it is not even whole at several. Only then does a first copy go ahead of catch-up, and outside the budget.
+	rare  bool
+	outAt env.Time     // when a stripe last left for the first time
+	out   wire.Stripes // those that had spread by then, or have been sent since
 }
 
 // pollIfDue has the contacts asked about a block of which this node cannot send all that it is asked for.
 func (s *Server) pollIfDue(h *block.Header, ref block.Ref, age time.Duration) {
 	now, b := s.Env.Now(), s.first.blocks[ref]
-	due := b == nil || now-b.at >= pollGap
-	if due && age >= pollGap && s.first.polls.Take(now, 1, pollRate, 2*pollRate) {
-		s.Poll(h, 1, func(spread Spread) {
-			found := &polled{layout: h.Layout(), at: s.Env.Now(), whole: spread.Whole, out: spread.Stripes}
-			if earlier := s.first.blocks[ref]; earlier != nil {
-				found.follow(earlier)
-			}
-			s.first.blocks[ref] = found
-		})
+	if age < pollGap || b != nil && now-b.at < pollGap {
+		return
+	}
+	if b == nil && now < s.first.scarceUntil { // much of it would leave twice while the poll lasts
+		s.first.blocks[ref] = &polled{layout: h.Layout(), at: now - pollGap, moved: true, out: wire.NewStripes(h.Layout().Stripes())}
+	}
+	if s.first.polls.Take(now, 1, pollRate, 2*pollRate) {
+		s.Poll(h, 1, func(spread Spread) { s.notePoll(h.Layout(), ref, spread) })
+	}
+}
+
+func (s *Server) notePoll(l block.Layout, ref block.Ref, spread Spread) {
+	found := &polled{layout: l, at: s.Env.Now(), whole: spread.Whole && !spread.Few, rare: !spread.Whole, out: spread.Stripes}
+	if found.out == nil {
+		found.out = wire.NewStripes(l.Stripes())
+	}
+	if earlier := s.first.blocks[ref]; earlier != nil {
+		found.follow(earlier)
+	}
+	if s.first.blocks[ref], s.first.scarceUntil = found, found.at+pollGap; found.whole {
+		s.first.scarceUntil = 0
 	}
 }
 
 // follow has a poll take over from the one before it.
 func (b *polled) follow(earlier *polled) {
-	switch b.free = earlier.free; {
+	switch b.free, b.outAt = earlier.free, earlier.outAt; {
 	case b.whole || earlier.whole:
 	case !earlier.moved: // stripes that count as spread may all lack the same shreds, and then have to leave again
 		b.out = wire.NewStripes(b.layout.Stripes())
-	case b.layout == earlier.layout && !earlier.allOut(): // none leaves twice before each has left once
+	case b.layout == earlier.layout && (!earlier.allOut() || b.at-b.outAt < pollGap/2): // none leaves twice before each has left and had time to spread
 		for i := range b.out {
 			b.out[i] |= earlier.out[i]
 		}
@@ -118,17 +136,18 @@ func (b *polled) firstCopy(l block.Layout, asked []wire.Part, whole bool) (parts
 }
 
 // sent notes the stripes of an answer of so many bytes.
-func (b *polled) sent(l block.Layout, parts []wire.Part, bytes int) {
+func (b *polled) sent(now env.Time, l block.Layout, parts []wire.Part, bytes int) {
 	for _, p := range parts {
-		if bytes -= partCost(l, p); bytes >= 0 {
+		if bytes -= partCost(l, p); bytes >= 0 && !b.out.Has(int(p.Stripe)) {
 			b.out.Add(int(p.Stripe))
+			b.outAt = now
 		}
 	}
 }
 
 // unsent takes back what sent has noted for an answer that has not left whole.
 func (s *Server) unsent(g *grant) {
-	if b := s.first.blocks[g.pull.Block]; g.rare && b != nil && !b.whole {
+	if b := s.first.blocks[g.pull.Block]; b != nil && !b.whole {
 		for _, p := range g.parts(b.layout) {
 			b.out.Remove(int(p.Stripe))
 		}

@@ -257,6 +257,9 @@ func (s *Server) allot(g *grant, a *account, h *block.Header, age time.Duration)
 	if dry || shared || room < asked {
 		s.pollIfDue(h, ref, age)
 	}
+	if dry && b != nil && !b.rare {
+		b = nil
+	}
 	if b != nil && (dry || contended) {
 		fresh := *g.pull
 		fresh.Parts = b.firstCopy(l, g.pull.Parts, age != env.Never)
@@ -280,8 +283,8 @@ func (s *Server) allot(g *grant, a *account, h *block.Header, age time.Duration)
 		s.budget.spend(a, g.class, g.bytes+g.read)
 	}
 	if b != nil {
-		b.moved, g.rare = true, true
-		b.sent(l, g.pull.Parts, g.bytes)
+		b.moved, g.rare = true, b.rare
+		b.sent(s.Env.Now(), l, g.pull.Parts, g.bytes)
 	}
 	return ""
 }

@@ -282,3 +282,6 @@ func (b *Mover) Tick() {
 
 // Unsaved returns the change that brings the store's record of the upload budget up to date, or nil.
 func (b *Mover) Unsaved() func() error { return b.server.UnsavedBalance(b.Window.Write()) }
+
+// SendsFirstCopies reports whether the node is answering for a block that has not spread.
+func (b *Mover) SendsFirstCopies() bool { return b.server.SendsFirstCopies() }

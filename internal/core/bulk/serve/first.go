@@ -36,6 +36,7 @@ type firstCopies struct {
 	polls  env.Bucket
 	// scarceUntil is how long other blocks are taken to be as scarce as the one that was polled last.
 	scarceUntil env.Time
+	askedUntil  env.Time // see SendsFirstCopies
 }
 
 // polled is what the contacts have said of a block.
@@ -157,3 +158,6 @@ func (s *Server) unsent(g *grant) {
 func (s *Server) forgetFirstCopies() {
 	maps.DeleteFunc(s.first.blocks, func(_ block.Ref, b *polled) bool { return s.Env.Now()-b.at >= s.Store.Window()+s.Store.Grace() })
 }
+
+// SendsFirstCopies reports whether the node has lately been asked for a block that has not spread.
+func (s *Server) SendsFirstCopies() bool { return s.Env.Now() < s.first.askedUntil }

@@ -283,7 +283,9 @@ func (s *Server) allot(g *grant, a *account, h *block.Header, age time.Duration)
 		s.budget.spend(a, g.class, g.bytes+g.read)
 	}
 	if b != nil {
-		b.moved, g.rare = true, b.rare
+		if b.moved, g.rare = true, b.rare; g.rare {
+			s.first.askedUntil = s.Env.Now() + pollGap/2
+		}
 		b.sent(s.Env.Now(), l, g.pull.Parts, g.bytes)
 	}
 	return ""

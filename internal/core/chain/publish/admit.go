@@ -128,27 +128,32 @@ func (ks *Keys) served(p *publisher) {
 }
 
 // networkBusy reports whether earlier blocks, with some that are about to follow, take so much of the uplink or the
-// network that a new one has to wait.
-//
-// A late block may have found no relays. It then leaves in answers to pulls, which a new push would all but shut out.
-// So nothing of its debt is forgiven, and a new one also waits for what is queued, unless a few slow peers are all that is left.
-// See journal/late-arrivals.md.
+// network that a new one has to wait. Behind a late block it waits for all that is queued, unless a few slow peers are all that is left.
 func (ks *Keys) networkBusy(following window.Load) bool {
 	more, queued := pushCopies*float64(following.Bytes), ks.drainUnsent()
 	needed, link := queued, ks.node.Uplink
-	if ks.late() {
-		if needed = ks.unsent; link.Backlog(wire.Live)+link.Backlog(wire.Repair) > 0 && !ks.memory.CutOff() {
-			return true
-		}
+	if ks.indebted() {
+		needed = ks.unsent
 	}
+	blocked := ks.late() && link.Backlog(wire.Live)+link.Backlog(wire.Repair) > 0 && !ks.memory.CutOff()
 	slow := uplink.Duration(int(needed+more), ks.uplinkRate()) > pushAhead
-	return slow || queued+more > pushAheadBytes || ks.node.Bulk.Window.Full(following)
+	return blocked || slow || queued+more > pushAheadBytes || ks.node.Bulk.Window.Full(following)
 }
 
-// drainUnsent takes the time that has passed off the debt of the unconfirmed blocks. It returns how much of the rest really waits in the uplink.
+// indebted reports whether earlier blocks may need more of the uplink than waits there. One whose push has found no relays
+// leaves in answers to pulls, which new pushes would all but shut out. See journal/late-arrivals.md.
+func (ks *Keys) indebted() bool {
+	return uplink.Duration(int(ks.unsent), ks.up) > recheck && (ks.late() || ks.node.Bulk.SendsFirstCopies() || ks.memory.CutOff())
+}
+
+// drainUnsent takes the time that has passed off the debt of the node's blocks. It returns how much of the rest really waits in the uplink.
+// Blocks that have not spread get half of that time.
 func (ks *Keys) drainUnsent() (queued float64) {
-	now := ks.node.Now()
-	ks.unsent, ks.unsentAt = max(0, ks.unsent-ks.uplinkRate()*(now-ks.unsentAt).Seconds()), now
+	now, rate := ks.node.Now(), ks.uplinkRate()
+	if ks.node.Bulk.SendsFirstCopies() && !ks.memory.CutOff() {
+		rate /= 2
+	}
+	ks.unsent, ks.unsentAt = max(0, ks.unsent-rate*(now-ks.unsentAt).Seconds()), now
 	return min(ks.unsent, float64(ks.node.Uplink.Backlog(wire.Live)))
 }
 

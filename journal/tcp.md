@@ -46,7 +46,7 @@ TUN devices makes it busier: about 65 ms of CPU for each node and block, against
 
 | tried against that | gain by itself | kept |
 | --- | --- | --- |
-| Frames that come close together share a turn of the event loop | 6% less CPU among 20 real nodes, of which four were on TCP, in one pair. Its latency there was 0.58 s against 0.38 s, but runs without it have had 0.53 s on those cores. | yes |
+| Frames that come close together share a turn of the event loop | 2, 2 and 6% less CPU in three pairs of 20 real nodes, four of them on TCP. The p95 was the same in two, and 0.58 s against 0.38 s in one whose blocks met those of other runs. Not measured among 100. | yes |
 | Members on TCP go last in the last hop (`tcp-members-last`) | Simulated: the 90 gain 0.7%, and the ten lose 8%. | no |
 
 ## Rates
@@ -124,7 +124,7 @@ Of 474 schedules with `-firewalls`, 8 fail. In the first sweep it was 13 of 434.
 | `1087vrlu` | Among four nodes, one is ready 2 s late while others move between carriers. |
 | `1027vrlu`, `1086vrlu` | A voter refuses one to three casts. The second failed without firewalls too. The first is not traced. |
 
-Two runs of `test/record -firewalls` kept every promise.
+Four runs of `test/record -firewalls` kept every promise.
 
 ## Half an upgrade
 

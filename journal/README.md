@@ -115,6 +115,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [votes-counts](votes-counts.md) | unacknowledged apart from lost, and the uncounted losses of a real storm |
 | [votes-limits](votes-limits.md) | casts that wait for a peer, losses that no rule prevents, and the bound that outlasts a fall of the uplink |
 | [votes-loud-voter](votes-loud-voter.md) | a voter whose votes nearly fill its home uplink: one bound on what it owes, and casts that wait |
+| [shared-processors](shared-processors.md) | what bounds `larkspur` at ten nodes a core; a longer tick under lag, huge pages, and what failed |
 | [wake-ups](wake-ups.md) | where blocks outlast the pause, votes keep their low priority |
 | [storm-cpu](storm-cpu.md) | why a node took a tenth more CPU than in the release, and what 5,000 voters cost |
 | [votes-backlog](votes-backlog.md) | votes that wait for the processor are delivered late, and counted in time |
@@ -301,6 +302,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `near-carriers` | `a992b3a6` | [votes-limits](votes-limits.md) |
 | `votes-pause-switches` | `16c1f43a` | [votes-storm](votes-storm.md), [votes-spot-checks](votes-spot-checks.md) |
 | `votes-own-rules` | `5dc46028` | [votes-loud-voter](votes-loud-voter.md) |
+| `shared-processors/` | `8ebe0a2d` | [shared-processors](shared-processors.md) |
 | `wake-ups-switches` | `5651531b` | [wake-ups](wake-ups.md) |
 | `starved-timer-slack` | `03415b23` | [real-machines](real-machines.md) |
 | `sample-over-the-network` | `c4360980` | [thin-tables](thin-tables.md) |

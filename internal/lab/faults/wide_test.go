@@ -8,14 +8,30 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/faults"
 )
 
-// The sweep with -wide raises the links. These of its schedules are late on the usual ones: see journal/second-reading-of-wide-blocks.md.
+// onTheUsualLinks runs a schedule with wide blocks, whose links the sweep with -wide would raise.
+func onTheUsualLinks(t *testing.T, name string) []check.Violation {
+	trial := must(faults.Draw(must(strconv.ParseUint(name, 10, 64)), faults.Small))
+	trial.AddHeaderSwitches()
+	trial.AddWideBlocks()
+	trial.AddScenes(faults.Small)
+	return counted(run(t, trial))
+}
+
+// All nodes pull a wide block at once, and the fastest holders run out of budget.
+func TestHoldersThatAreOutOfBudgetMakeNoWideBlockLate(t *testing.T) {
+	onlyIfLong(t)
+	for _, name := range []string{"9507", "9526"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, v := range onTheUsualLinks(t, name) {
+				t.Errorf("%s: %s", v.Rule, v.Detail)
+			}
+		})
+	}
+}
+
+// A producer with 20 Mbit/s needs about all of the 10 s for one copy: see journal/late-arrivals.md.
 func TestWideBlocksOnTheUsualLinksAreInTime(t *testing.T) {
 	onlyIfLong(t)
-	someFail(t, []string{"9507", "9508", "9526"}, isSlow, func(t *testing.T, name string) []check.Violation {
-		trial := must(faults.Draw(must(strconv.ParseUint(name, 10, 64)), faults.Small))
-		trial.AddHeaderSwitches()
-		trial.AddWideBlocks()
-		trial.AddScenes(faults.Small)
-		return counted(run(t, trial))
-	})
+	someFail(t, []string{"9508"}, isSlow, onTheUsualLinks)
 }

@@ -79,7 +79,7 @@ type outbox struct {
 	// Of the handoffs to carriers, unackedBytes await their acks, and unsentBytes of those their turn on the uplink.
 	unackedBytes, unsentBytes int
 	timer, expiry             *env.Timer
-	freeAt                    env.Time // when the uplink's share has paid for all that was sent
+	pacer                     env.Pacer // is due when the uplink's share has paid for all that was sent
 
 	recent   fading // bytes cast
 	gathered fading // parcels sent to gatherers
@@ -217,17 +217,18 @@ func (o *outbox) send() {
 	now, rate := o.env.Now(), o.rate()
 	turn := min(max(rate*sendTurn.Seconds(), wire.MaxDatagram), maxParcel)
 	// A turn that was missed is made up for, so that a late timer costs no rate.
-	o.freeAt = max(o.freeAt, now-sendTurn-o.env.Lag())
-	for o.queuedBytes > 0 && o.freeAt <= now && float64(o.unsentBytes) <= 2*rate*(sendTurn+o.env.Lag()).Seconds() {
+	from := now - sendTurn - o.env.Lag() // a late turn loses no time
+	o.pacer.Book(from, 0)
+	for o.queuedBytes > 0 && o.pacer.Due() <= now && float64(o.unsentBytes) <= 2*rate*(sendTurn+o.env.Lag()).Seconds() {
 		votes, again := o.next(int(turn) / o.credit.copies)
 		if len(votes) == 0 {
 			break
 		}
-		o.freeAt += uplink.Duration(o.dispatch(votes, again), rate)
+		o.pacer.Book(from, uplink.Duration(o.dispatch(votes, again), rate))
 	}
 	if o.queuedBytes > 0 {
 		o.goodput.fill()
-		o.timer.Reset(max(o.freeAt-now, sendTurn/4))
+		o.timer.Reset(max(o.pacer.Wait(now), sendTurn/4))
 	}
 }
 

@@ -154,7 +154,7 @@ func (in *intake) due(which int) env.Time {
 	resume := in.load.yielder.resume(starved)
 	switch {
 	case which == hurried:
-		return in.relay.express.freeAt
+		return in.relay.express.pacer.Due()
 	case which == toJudge:
 		return now
 	case which == fetched && q.complete && in.window.filling(): // a pause would fill the queue, and stop the fetching

@@ -33,8 +33,8 @@ type express struct {
 	roll  *roll
 
 	budget env.Bucket
-	// freeAt is when the relay has paused for its last sends.
-	freeAt env.Time
+	// pacer is due when the relay has paused for its last sends.
+	pacer env.Pacer
 	// subscribers is until when a peer whose own key is no voter's wants urgent votes.
 	subscribers peer.Slot[env.Time]
 	renewAt     env.Time // of the node's own subscription
@@ -158,7 +158,7 @@ func (x *express) send(h hop, votes []*wire.Vote) {
 	out.send(h.to, rankHandoff, messages...)
 	x.env.Add("votes_expressed", len(votes))
 	if x.relay.outbox.votes[votes[0]] == nil { // a voter's next vote must not wait for its last
-		x.freeAt = max(x.freeAt, x.env.Now()) + expressPause
+		x.pacer.Book(x.env.Now(), expressPause)
 	}
 }
 

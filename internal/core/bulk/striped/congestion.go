@@ -34,14 +34,15 @@ const (
 )
 
 // downlinkLoad knows for how long pushes have kept the node's own downlink at least half full.
-type downlinkLoad struct{ until env.Time }
+type downlinkLoad struct{ pacer env.Pacer }
 
 func (d *downlinkLoad) add(now env.Time, bytes int, down float64) {
-	d.until = min(max(d.until, now)+uplink.Duration(bytes, down/2), now+longestBusy)
+	d.pacer.Book(now, uplink.Duration(bytes, down/2))
+	d.pacer.Limit(now + longestBusy)
 }
 
 // busy returns the longest that a datagram which comes now can have waited there.
-func (d *downlinkLoad) busy(now env.Time) time.Duration { return max(0, d.until-now) }
+func (d *downlinkLoad) busy(now env.Time) time.Duration { return d.pacer.Wait(now) }
 
 func (s *strategy) Queued(from *peer.Peer, ref block.Ref, wait time.Duration) {
 	if f := s.flights[ref]; f != nil {

@@ -23,8 +23,8 @@ type flows struct {
 }
 
 type flow struct {
-	clearAt env.Time   // when what was sent has been paid for
-	held    [lanes]int // bytes
+	pacer env.Pacer  // of what was sent
+	held  [lanes]int // bytes
 }
 
 // FlowRate implements Sender.
@@ -46,9 +46,10 @@ func (s *Scheduler) shortTurn(to *peer.Peer) (datagrams int, ok bool) {
 func (s *Scheduler) chargeFlow(to *peer.Peer, bytes int) {
 	if rate := s.FlowRate(to); !math.IsInf(rate, 1) {
 		f := s.flows.of.Of(to)
-		f.clearAt = min(max(f.clearAt, s.Env.Now())+Duration(bytes, rate), s.Env.Now()+longestFlowWait)
-	} else if f := s.flows.of.Find(to); f != nil && f.clearAt > s.Env.Now() {
-		f.clearAt = 0
+		f.pacer.Book(s.Env.Now(), Duration(bytes, rate))
+		f.pacer.Limit(s.Env.Now() + longestFlowWait)
+	} else if f := s.flows.of.Find(to); f != nil && f.pacer.Due() > s.Env.Now() {
+		f.pacer = env.Pacer{}
 		s.flows.timer.Within(0)
 	}
 }
@@ -57,7 +58,7 @@ func (s *Scheduler) chargeFlow(to *peer.Peer, bytes int) {
 // Votes and streams have their own control for each peer, but that of votes is too coarse for a shallow path.
 func (s *Scheduler) holdForFlow(w *waiting) bool {
 	f := s.flows.of.Find(w.To)
-	if f == nil || f.clearAt <= s.Env.Now() || w.Class == wire.Control || w.Class == wire.Streams {
+	if f == nil || f.pacer.Due() <= s.Env.Now() || w.Class == wire.Control || w.Class == wire.Streams {
 		return false
 	}
 	if _, shallow := s.shortTurn(w.To); w.Class == wire.Votes && !shallow {
@@ -70,14 +71,14 @@ func (s *Scheduler) holdForFlow(w *waiting) bool {
 	}
 	f.held[w.lane()] += w.bytes
 	s.flows.held = append(s.flows.held, w)
-	s.flows.timer.Within(f.clearAt - s.Env.Now())
+	s.flows.timer.Within(f.pacer.Wait(s.Env.Now()))
 	return true
 }
 
 // releaseFlows puts back the runs whose flows have room.
 func (s *Scheduler) releaseFlows() {
 	s.releaseHeld(func(w *waiting, f *flow) bool {
-		if wait := f.clearAt - s.Env.Now(); wait > 0 {
+		if wait := f.pacer.Wait(s.Env.Now()); wait > 0 {
 			s.flows.timer.Within(wait)
 			return false
 		}

@@ -31,7 +31,7 @@ func (u usage) faded(now env.Time) usage {
 // noteBacklog is for a call of Pump after one that left data waiting for the link. A lone stall counts no more than in the lag.
 func (s *Scheduler) noteBacklog() {
 	now := s.Env.Now()
-	idle := max(0, now-s.clearAt)
+	idle := max(0, now-s.link.Due())
 	s.usage = s.usage.faded(now)
 	s.usage.busy += (now - s.backlogAt - idle).Seconds()
 	s.usage.idle += min(idle, maxLate+s.Env.Lag()).Seconds()

@@ -35,7 +35,7 @@ a return that the node was never given, a key that a joiner never listed, and a 
 | `RepeatsPushNoRealBranchOutOfAPosition`, `AnExpiredBlockInsideALongSideBranchDoesNotComeAgain` | A bound | [Two attempts](#bounded-positions) |
 | `AReaderFromAmongANodesOldestAbsencesGetsNoConflict` | A bound | [Keeping 64 ends](alternatives/keep-64-loose-ends.patch) passes its 40 absences, and gives the same conflict after 100. |
 | The five under [votes that do not fit](#votes-that-do-not-fit) | They are sums and no pair of runs. The sums are right, but rest on the 20 s for which peers keep a vote, and the losses measured there exceed them. | [Seeking votes for all of that time](votes-sought.md) |
-| `VotesSpreadAfterClocksAreSetBackPastAllFingerprintsIntoATimeWithNoFreeLap` | A bound. The loss is reported. | [Fingerprints](votes-sought.md), which moved it |
+| `VotesSpreadAfterClocksAreSetBackPastAllFingerprintsIntoATimeWithNoFreeGeneration` | A bound. The loss is reported. | [Fingerprints](votes-sought.md), which moved it |
 | `APeerKeepsASessionWithEachTwin` | A bound | [Eight sessions](bugs/twins-shut-each-other-out.md) |
 | `HundredsOfOriginsLeaveAHandshakeForAnother` | A bound. Nothing is lost or wrong. | Nothing new |
 | `TwoNodesThatArePartedFromALargeNetworkFindEachOther` | Calling every node would do, at a cost, and `--trust` ends it. | Nothing new |
@@ -245,7 +245,7 @@ In one run the other side casts votes, and all who had them restart. In the othe
 
 ### A replay or a new vote
 
-`VotesSpreadAfterClocksAreSetBackPastAllFingerprintsIntoATimeWithNoFreeLap`. A node with bounded memory has forgotten which votes of some time and lap it delivered. In one run a vote of that time and lap is new, and in the other it is one of them.
+`VotesSpreadAfterClocksAreSetBackPastAllFingerprintsIntoATimeWithNoFreeGeneration`. A node with bounded memory has forgotten which votes of some time and lap it delivered. In one run a vote of that time and lap is new, and in the other it is one of them.
 Taking it repeats a vote, so the node refuses it and reports it: `TestVotesThatLookLikeReplaysAreTold`. A trusted node has forgotten as much.
 
 ### Two nodes with one key

@@ -70,7 +70,7 @@ Once both repairs are used, a peer that lacks the vote is now handed it for its 
 | into the cell from the first repair on | 3 | 2 | 1.74 |
 | after the second (kept) | 6 | 2 | 1.72 |
 
-The second row failed `TestVotesThatTheirCarrierConfinesAreSpreadAgain`, on 2 of 24 seeds. In the traced one, the cells that had been served stopped asking, so no second repair came for a cell that was never polled.
+The second row failed `TestVotesThatTheirFirstHopConfinesAreSpreadAgain`, on 2 of 24 seeds. In the traced one, the cells that had been served stopped asking, so no second repair came for a cell that was never polled.
 
 ## What a starved lab misread
 

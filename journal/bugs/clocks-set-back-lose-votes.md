@@ -12,7 +12,7 @@ A node forgets a vote after 20 s, and from then on refuses every vote of that ti
 
 ## Fix
 
-The last three bits of a vote's time are its [lap](../../docs/protocol/votes.md#laps). A node refuses only the laps that it had, and a voter whose clock went back takes another.
+The last three bits of a vote's time are its [lap](../../docs/protocol/votes.md#generations). A node refuses only the laps that it had, and a voter whose clock went back takes another.
 A replay has its original's lap, so nothing that a voter or a peer chooses lets one in. The signed bytes are as before, and nodes of `f7e2ce67` take such votes like any others.
 
 | option | verdict |

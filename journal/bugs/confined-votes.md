@@ -16,7 +16,7 @@ Peers from all over the network send the voter wants, which name the votes that 
 
 ## Test
 
-`TestVotesThatTheirCarrierConfinesAreSpreadAgain` and `TestAVoteThatMostDelegatesSwallowIsSpreadAgain`. `TestPeersThatAskForEveryVoteCannotMakeAVoterSpreadThemWithoutEnd` holds the bound. The attack was not run on real processes or on thousands of nodes.
+`TestVotesThatTheirFirstHopConfinesAreSpreadAgain` and `TestAVoteThatMostDelegatesSwallowIsSpreadAgain`. `TestPeersThatAskForEveryVoteCannotMakeAVoterSpreadThemWithoutEnd` holds the bound. The attack was not run on real processes or on thousands of nodes.
 
 ## Other options, and wrong guesses
 

@@ -16,7 +16,7 @@ A silent relay is no carrier while any member is live. A second try leaves out t
 
 ## Test
 
-`TestVotesGoToTheLiveMembersWhenTheOnlyCarrierDies`, and the case `dead-carrier`.
+`TestVotesGoToTheLiveMembersWhenTheOnlyFirstHopDies`, and the case `dead-carrier`.
 
 ## Other options, and wrong guesses
 

@@ -16,7 +16,7 @@ A peer that misses a good part of its handoffs is passed over for 5 s (`paths.go
 
 ## Test
 
-`TestASlowBystanderCostsTheOthersNothing`, `TestCarriersWithInflatedTimeoutsDoNotUseUpTheWindow` for lost-6, and the case `slow-bystander`.
+`TestASlowBystanderCostsTheOthersNothing`, `TestFirstHopsWithInflatedTimeoutsDoNotUseUpTheWindow` for lost-6, and the case `slow-bystander`.
 
 ## Other options, and wrong guesses
 

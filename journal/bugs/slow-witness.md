@@ -16,7 +16,7 @@ A peer that misses much of what it is handed is no witness, as it was already no
 
 ## Test
 
-`TestASlowBystanderIsNoWitnessAgainstAHealthyCarrier`.
+`TestASlowBystanderIsNoWitnessAgainstAHealthyFirstHop`.
 
 ## Cost
 

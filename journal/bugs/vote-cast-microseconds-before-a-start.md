@@ -9,7 +9,7 @@ A node started at 62.412230442 s, and delivered a vote that was cast at 62.41222
 ## Cause
 
 The checker was wrong. Its rule is about the time that a vote carries, which it took to be at most that of the cast.
-Since votes have [laps](../../docs/protocol/votes.md#laps), a voter rounds that time up by as much as 7 µs, here to 62.412232 s.
+Since votes have [laps](../../docs/protocol/votes.md#generations), a voter rounds that time up by as much as 7 µs, here to 62.412232 s.
 The promise holds either way: a signature takes 15 µs in the simulator, so the vote was also signed after the start. No earlier run of the node can have delivered it.
 
 ## Fix

@@ -38,7 +38,7 @@ func TestALongBacklogIsCountedInTimeAndThenDelivered(t *testing.T) {
 	n, voter := w.nodes[0], w.nodes[1]
 	w.run(2 * retention)
 	// The backlog is worked off far faster than either limit allows.
-	n.roll.limit, n.load.rationing.capacity = 1.5*perSecond, 2.5*perSecond
+	n.voterSet.limit, n.load.rationing.capacity = 1.5*perSecond, 2.5*perSecond
 	n.stall(voter, 17*time.Second)
 	cast := n.pile(voter, perSecond, 16)
 	if counted := n.counted("drop_vote_no_time"); len(n.got) > 0 || counted < 7*perSecond || counted > 8*perSecond {

@@ -124,12 +124,12 @@ func TestPeersThatServeNothingOfTheirTallyAreAvoided(t *testing.T) {
 		swallower.hear(honest, batch(hoard))
 		w.run(30 * time.Millisecond)
 	}
-	if fit := asker.relay.crews.fit; fit(asker.view[swallower]) || !fit(asker.view[honest]) {
+	if fit := asker.relay.relaySets.fit; fit(asker.view[swallower]) || !fit(asker.view[honest]) {
 		t.Error("the swallower alone should be avoided")
 	}
 }
 
-// The mute nodes claim the fastest uplinks, so they are the whole crew at first.
+// The mute nodes claim the fastest uplinks, so they are the whole relay set at first.
 func TestVoterGetsPastAMuteFirstHop(t *testing.T) {
 	t.Parallel()
 	const mutes = 3
@@ -146,8 +146,8 @@ func TestVoterGetsPastAMuteFirstHop(t *testing.T) {
 	cast := w.vote(voter, 200, 3*time.Second)
 	w.run(3 * time.Second)
 	w.expect(w.nodes[mutes:], cast, 1)
-	if crew := voter[0].relay.crews.of(0).others; slices.ContainsFunc(crew, func(p *peer.Peer) bool { return p.Session.(*node).up > 100*mbit }) {
-		t.Error("a mute relay is still in the voter's crew")
+	if relaySet := voter[0].relay.relaySets.of(0).others; slices.ContainsFunc(relaySet, func(p *peer.Peer) bool { return p.Session.(*node).up > 100*mbit }) {
+		t.Error("a mute relay is still in the voter's relay set")
 	}
 }
 
@@ -378,7 +378,7 @@ func TestAlteredEchoDoesNotPassForTheWork(t *testing.T) {
 		w.nodes[0].up = 10 * mbit
 	})
 	w.nodes[0].recovery.timer.Stop()        // nobody answers polls here, so one would make it suspect the relay
-	w.vote(w.nodes[2:], 400, 3*time.Second) // so that there is a crew
+	w.vote(w.nodes[2:], 400, 3*time.Second) // so that there is a relay set
 	w.run(400 * time.Millisecond)
 	w.nodes[1].corrupt()
 	cast := w.vote(w.nodes[:1], 200, time.Second)

@@ -15,7 +15,7 @@ import (
 //
 //	the bytes that have yet to take it < an allowance + the rate that is acked × the time that the step normally needs.
 //
-// So the node never owes much more than a sound network has in flight anyway. When the uplink falls or carriers
+// So the node never owes much more than a sound network has in flight anyway. When the uplink falls or first hops
 // swallow votes, casts stop before anything has found out why.
 type credit struct {
 	env  *env.Env
@@ -195,7 +195,7 @@ func (o *outbox) mostUnacked() float64 {
 	if !o.goodput.congested() {
 		return most
 	}
-	nearest := Window // the round trips of the carriers take in the modem's queue
+	nearest := Window // the round trips of the first hops take in the modem's queue
 	for _, p := range o.members() {
 		nearest = min(nearest, p.RTT)
 	}
@@ -230,7 +230,7 @@ func (o *outbox) inArrears() bool {
 	return o.goodput.recovering() && o.credit.awaitsAckSince(max(o.goodput.congestedAt, o.env.Now()-stuckAfter))
 }
 
-// nearness is 1 for a carrier whose acks come soon enough for the voter to keep up some bytes a second within mostUnacked.
+// nearness is 1 for a first hop whose acks come soon enough for the voter to keep up some bytes a second within mostUnacked.
 // Beyond that it falls steeply, because far peers outnumber near ones.
 func (o *outbox) nearness(p *peer.Peer, rate float64) float64 {
 	const steepness = 8
@@ -387,7 +387,7 @@ func (g *goodput) measure() {
 	if !idle || rate > g.mean {
 		g.mean = kept*g.mean + (1-kept)*rate
 	}
-	// Misses show late. After a burst, one lost parcel would outweigh the few acks that still come.
+	// Misses show late. After a burst, one lost batch would outweigh the few acks that still come.
 	losing := lost > max(g.bytes/2, leastLoss) && g.uplinkToBlame()
 	// An only relay's copies can all fit in the modem, and be late rather than lost. Every member's ack then shows the queue.
 	backedUp := g.credit.copies > 1 && g.standing && g.leastQueueing > congestedBacklog+g.env.Lag()
@@ -406,7 +406,7 @@ func (g *goodput) measure() {
 	g.since, g.bytes, g.before = now, 0, rate
 }
 
-// flights finds the handoffs to carriers that the uplink has lost, sooner than their timeouts would. Those
+// flights finds the handoffs to first hops that the uplink has lost, sooner than their timeouts would. Those
 // grow with every miss and every held-up ack, until the uplink idles while the votes' window runs out.
 //
 // The modem sends in order. So the ack of one handoff shows that all earlier ones have left it or were
@@ -446,7 +446,7 @@ func (f *flights) mayWait(left env.Time) bool { return left > 0 && left >= f.pas
 
 // awaitsFirstTries reports whether some votes' first handoff has neither been acked nor timed out.
 func (f *flights) awaitsFirstTries() bool {
-	return slices.ContainsFunc(f.jobs, func(j *ownJob) bool { return j.unacked > 0 && !j.parcel.again })
+	return slices.ContainsFunc(f.jobs, func(j *ownJob) bool { return j.unacked > 0 && !j.ownBatch.again })
 }
 
 // delay returns how long a message that leaves now is likely to wait in the modem.
@@ -467,7 +467,7 @@ func (f *flights) left(j *ownJob) {
 	f.jobs = append(f.jobs, j)
 	f.tail.Stop()
 	if f.goodput.recovering() {
-		f.tail.Reset(max(j.to.RTT, f.credit.roundTrip) + f.queueing + carrierSlack + f.env.Lag())
+		f.tail.Reset(max(j.to.RTT, f.credit.roundTrip) + f.queueing + firstHopSlack + f.env.Lag())
 	}
 }
 

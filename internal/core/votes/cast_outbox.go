@@ -22,20 +22,20 @@ const (
 	inQueue whereabouts = iota
 	// handedOff: it has been sent, and nobody has acked it.
 	handedOff
-	// withCarrier: a carrier has acked it, and no other node has been seen to have it.
-	withCarrier
+	// withFirstHop: a first hop has acked it, and no other node has been seen to have it.
+	withFirstHop
 )
 
 // custody is what is known of an own vote that has yet to get out.
 type custody struct {
-	where  whereabouts
-	added  env.Time
-	tries  int
-	left   env.Time // when its last try left the node, if that timed out
-	parcel *parcel  // in which it last went to a carrier
+	where    whereabouts
+	added    env.Time
+	tries    int
+	left     env.Time  // when its last try left the node, if that timed out
+	ownBatch *ownBatch // in which it last went to a first hop
 	// toNeighbours says that its first try went to the neighbourhood, where nobody acks.
 	toNeighbours bool
-	// cameBack says that another node than its carrier has sent it.
+	// cameBack says that another node than its first hop has sent it.
 	cameBack bool
 	// Where no peer can carry it, holders are the members that have acked it, and awaited those that have yet to.
 	holders, awaited []*peer.Peer
@@ -44,8 +44,8 @@ type custody struct {
 
 // memberCopy is what has become of one member's copy of a vote.
 type memberCopy struct {
-	tries  int
-	parcel *parcel // in which it is on its way, or nil
+	tries    int
+	ownBatch *ownBatch // in which it is on its way, or nil
 }
 
 // outbox answers for the node's own votes until they have got out, or their window is over. It sends them
@@ -55,34 +55,34 @@ type memberCopy struct {
 // which counts it or leaves that to doubts. Only a node that has always been alone owes its votes to nobody.
 //
 // Where the uplink has room, the node hands them to every cell itself. Where it is congested, one copy goes
-// to a carrier, which does that in its place.
+// to a first hop, which does that in its place.
 type outbox struct {
-	env      *env.Env
-	out      *sender
-	window   *window
-	relay    *relay
-	carriers *carriers
-	goodput  *goodput
-	credit   *credit
-	flights  *flights
-	receipts *receipts
-	silence  silence
-	paths    paths
-	refusals refusals
-	doubts   *doubts
-	upstream *upstream
+	env       *env.Env
+	out       *sender
+	window    *window
+	relay     *relay
+	firstHops *firstHops
+	goodput   *goodput
+	credit    *credit
+	flights   *flights
+	receipts  *receipts
+	silence   silence
+	paths     paths
+	refusals  refusals
+	doubts    *doubts
+	upstream  *upstream
 
 	votes map[*wire.Vote]*custody
 	// queue is the votes that wait, oldest first. Those that got out meanwhile are skipped.
 	queue       []*wire.Vote
 	queuedBytes int
-	// Of the handoffs to carriers, unackedBytes await their acks, and unsentBytes of those their turn on the uplink.
+	// Of the handoffs to first hops, unackedBytes await their acks, and unsentBytes of those their turn on the uplink.
 	unackedBytes, unsentBytes int
 	timer, expiry             *env.Timer
 	pacer                     env.Pacer // is due when the uplink's share has paid for all that was sent
 
 	recent   fading // bytes cast
-	gathered fading // parcels sent to gatherers
+	gathered fading // batches sent to gatherers
 }
 
 func newOutbox(r *relay) *outbox {
@@ -93,7 +93,7 @@ func newOutbox(r *relay) *outbox {
 	o.paths.env = o.env
 	o.goodput = newGoodput(o.env, o.credit, o.hasOtherThan)
 	o.flights = newFlights(o.env, o.credit, o.goodput)
-	o.carriers = newCarriers(o)
+	o.firstHops = newFirstHops(o)
 	o.receipts = newReceipts(o)
 	o.doubts = newDoubts(o)
 	o.timer = o.env.NewTimer(func() {
@@ -156,7 +156,7 @@ func (o *outbox) release(vote *wire.Vote) {
 	// No peer sends a narrow node its wants, so that one has to ask. A loud one can ask only for the votes that have not come back.
 	c := o.votes[vote]
 	doubted := o.window.narrow() && (!c.cameBack || o.recent.value(o.env.Now()) < quietBytes)
-	o.relay.repairs.watch(vote, c.parcel == nil || doubted)
+	o.relay.repairs.watch(vote, c.ownBatch == nil || doubted)
 	delete(o.votes, vote)
 	o.credit.settle(vote)
 	o.withhold(vote, false)
@@ -166,12 +166,12 @@ func (o *outbox) release(vote *wire.Vote) {
 // another member has acked count that loss themselves.
 func (o *outbox) giveUp(vote *wire.Vote) {
 	c := o.votes[vote]
-	out := len(c.holders) > 0 || o.tallied(vote, c.parcel)
+	out := len(c.holders) > 0 || o.tallied(vote, c.ownBatch)
 	switch {
 	case out:
 	case c.where == inQueue && !o.silence.lastedSince(c.added): // peers were heard all along, and every try has failed
 		o.env.Count("drop_vote_not_spread")
-	case c.where == withCarrier && o.relay.load.starved():
+	case c.where == withFirstHop && o.relay.load.starved():
 		o.doubts.add(vote, c)
 	default: // it may be only the answer that is missing
 		o.env.Count("drop_vote_unacknowledged")
@@ -183,10 +183,10 @@ func (o *outbox) giveUp(vote *wire.Vote) {
 	}
 }
 
-// tallied reports whether the tally of a peer other than its carrier has shown a vote.
-func (o *outbox) tallied(vote *wire.Vote, last *parcel) bool {
+// tallied reports whether the tally of a peer other than its first hop has shown a vote.
+func (o *outbox) tallied(vote *wire.Vote, last *ownBatch) bool {
 	s := o.window.slotOf(vote)
-	return s != nil && slices.ContainsFunc(s.holders, func(p *peer.Peer) bool { return last == nil || p != last.carrier })
+	return s != nil && slices.ContainsFunc(s.holders, func(p *peer.Peer) bool { return last == nil || p != last.firstHop })
 }
 
 // expire gives up the votes that have been in the outbox for a whole window, wherever they are on their way.
@@ -215,7 +215,7 @@ func (o *outbox) enqueue(vote *wire.Vote) {
 // send sends as much of the queue as the uplink has room for.
 func (o *outbox) send() {
 	now, rate := o.env.Now(), o.rate()
-	turn := min(max(rate*sendTurn.Seconds(), wire.MaxDatagram), maxParcel)
+	turn := min(max(rate*sendTurn.Seconds(), wire.MaxDatagram), maxOwnBatch)
 	// A turn that was missed is made up for, so that a late timer costs no rate.
 	from := now - sendTurn - o.env.Lag() // a late turn loses no time
 	o.pacer.Book(from, 0)
@@ -249,7 +249,7 @@ func (o *outbox) next(bytes int) (votes []*wire.Vote, again bool) {
 	for end < len(o.queue) && (bytes > 0 || len(votes) == 0 || o.queue[end].Size() <= room) {
 		vote := o.queue[end]
 		c := o.votes[vote]
-		if c != nil && len(votes) > 0 && (c.parcel != o.votes[votes[0]].parcel || (c.tries > 0) != again) {
+		if c != nil && len(votes) > 0 && (c.ownBatch != o.votes[votes[0]].ownBatch || (c.tries > 0) != again) {
 			break
 		}
 		end++
@@ -288,8 +288,8 @@ func (o *outbox) firstToSend(bytes int) int {
 		return len(o.queue)
 	}
 	first = len(o.queue) - 1
-	last := o.votes[o.queue[first]].parcel
-	for first > 0 && o.votes[o.queue[first-1]].parcel == last {
+	last := o.votes[o.queue[first]].ownBatch
+	for first > 0 && o.votes[o.queue[first-1]].ownBatch == last {
 		if bytes -= packedSize(o.queue[first]); bytes <= 0 {
 			break
 		}
@@ -312,7 +312,7 @@ func (o *outbox) dispatch(votes []*wire.Vote, again bool) int {
 		return wireSize(votes)
 	}
 	if again || onlyRelay || !o.affords(step, votes) {
-		if o.carriers.send(votes, again) {
+		if o.firstHops.send(votes, again) {
 			return wireSize(votes)
 		}
 		return o.handToMembers(votes, again)
@@ -348,7 +348,7 @@ func (o *outbox) affords(step *route.Step, votes []*wire.Vote) bool {
 // isSending reports whether a vote waits for the uplink or for an ack.
 func (o *outbox) isSending(vote *wire.Vote) bool {
 	c := o.votes[vote]
-	return c != nil && c.where != withCarrier
+	return c != nil && c.where != withFirstHop
 }
 
 // returned notes that a peer has sent a vote which the node holds.
@@ -361,33 +361,33 @@ func (o *outbox) returned(vote *wire.Vote, from *peer.Peer) {
 		o.release(vote)
 		return
 	}
-	if c == nil || c.parcel == nil {
+	if c == nil || c.ownBatch == nil {
 		return
 	}
-	if !c.parcel.provenBy(from) {
-		c.parcel.echoed = true
+	if !c.ownBatch.provenBy(from) {
+		c.ownBatch.echoed = true
 		o.withhold(vote, false)
 		return
 	}
 	c.cameBack = true
 	o.release(vote)
-	o.carriers.seen(c.parcel, vote)
+	o.firstHops.seen(c.ownBatch, vote)
 }
 
-// left returns those of the votes that are still at some point of their way, in a parcel or with nil in none.
-func (o *outbox) left(votes []*wire.Vote, where whereabouts, p *parcel) []*wire.Vote {
+// left returns those of the votes that are still at some point of their way, in a batch or with nil in none.
+func (o *outbox) left(votes []*wire.Vote, where whereabouts, p *ownBatch) []*wire.Vote {
 	return slices.DeleteFunc(slices.Clone(votes), func(vote *wire.Vote) bool {
 		c := o.votes[vote]
-		return c == nil || c.where != where || c.parcel != p
+		return c == nil || c.where != where || c.ownBatch != p
 	})
 }
 
-// writeOff gives up the parcels that a carrier has acked, and returns their votes that have yet to get out, oldest first.
-func (o *outbox) writeOff(carrier *peer.Peer) (votes []*wire.Vote) {
+// writeOff gives up the batches that a first hop has acked, and returns their votes that have yet to get out, oldest first.
+func (o *outbox) writeOff(firstHop *peer.Peer) (votes []*wire.Vote) {
 	for vote, c := range o.votes {
-		if c.where == withCarrier && c.parcel.carrier == carrier {
-			c.parcel.swallowed = true
-			c.parcel.timer.Stop()
+		if c.where == withFirstHop && c.ownBatch.firstHop == firstHop {
+			c.ownBatch.swallowed = true
+			c.ownBatch.timer.Stop()
 			votes = append(votes, vote)
 		}
 	}
@@ -425,9 +425,9 @@ func (o *outbox) requeue(votes []*wire.Vote, waits bool) {
 
 // ownJob tells the outbox what becomes of one handoff of the node's own votes.
 type ownJob struct {
-	outbox *outbox
-	votes  []*wire.Vote
-	parcel *parcel // nil if the handoff is to a cell
+	outbox   *outbox
+	votes    []*wire.Vote
+	ownBatch *ownBatch // nil if the handoff is to a cell
 	// unacked is what the job has added to the outbox's unackedBytes.
 	unacked int
 	left    env.Time   // when it last left the node
@@ -439,7 +439,7 @@ type ownJob struct {
 // queued notes that the handoff waits for the uplink. It returns what the uplink is to call in place of left.
 func (j *ownJob) queued(to *peer.Peer, left func(sent bool)) func(sent bool) {
 	o, bytes := j.outbox, 0
-	if j.parcel != nil {
+	if j.ownBatch != nil {
 		bytes = wireSize(j.votes)
 	}
 	o.credit.sent(j.votes, to)
@@ -449,7 +449,7 @@ func (j *ownJob) queued(to *peer.Peer, left func(sent bool)) func(sent bool) {
 	return func(sent bool) {
 		o.unsentBytes -= bytes
 		j.left = o.env.Now()
-		if j.parcel != nil {
+		if j.ownBatch != nil {
 			o.flights.left(j)
 		}
 		left(sent)
@@ -458,7 +458,7 @@ func (j *ownJob) queued(to *peer.Peer, left func(sent bool)) func(sent bool) {
 
 // rank returns the handoff's place on the uplink.
 func (j *ownJob) rank() int64 {
-	if j.parcel != nil && j.parcel.again {
+	if j.ownBatch != nil && j.ownBatch.again {
 		return rankSecondTry
 	}
 	return rankHandoff
@@ -474,7 +474,7 @@ func (j *ownJob) missed(to *peer.Peer, left env.Time) {
 
 // acked takes the first ack, even a late one. Votes that were handed to every cell have then got out.
 func (j *ownJob) acked(from *peer.Peer) {
-	o, p := j.outbox, j.parcel
+	o, p := j.outbox, j.ownBatch
 	j.settle()
 	queueing := o.env.Now() - j.left - from.RTT
 	o.goodput.acked(j, queueing)
@@ -485,12 +485,12 @@ func (j *ownJob) acked(from *peer.Peer) {
 		switch c := o.votes[vote]; {
 		case c != nil && p != nil && p.lastHop:
 			o.reachedMember(vote, from)
-		case c == nil || c.parcel != p && p != nil: // it has got out, or has gone to another carrier
+		case c == nil || c.ownBatch != p && p != nil: // it has got out, or has gone to another first hop
 		case p == nil || p.spread:
 			o.release(vote)
 		case !p.swallowed:
-			c.where = withCarrier
-			o.carriers.await(p)
+			c.where = withFirstHop
+			o.firstHops.await(p)
 		}
 	}
 	if p != nil && p.swallowed {
@@ -511,8 +511,8 @@ func (j *ownJob) lost() {
 // abandoned has the votes sent again, unless another handoff of them has been acked.
 func (j *ownJob) abandoned() {
 	j.settle()
-	p, votes := j.parcel, j.votes
-	if p != nil && p.lastHop { // such votes are in several parcels at once
+	p, votes := j.ownBatch, j.votes
+	if p != nil && p.lastHop { // such votes are in several batches at once
 		p, votes = nil, j.outbox.missedMember(p, votes)
 	}
 	votes = j.outbox.left(votes, handedOff, p)
@@ -559,8 +559,8 @@ func (o *outbox) awaitMembers(votes []*wire.Vote) {
 	}
 }
 
-// awaitReturn takes votes that went to the neighbourhood. Where a crew sends them on, their return is the receipt.
-// A member that got them ahead of the crew would have others fetch them from it.
+// awaitReturn takes votes that went to the neighbourhood. Where a relay set sends them on, their return is the receipt.
+// A member that got them ahead of the relay set would have others fetch them from it.
 func (o *outbox) awaitReturn(votes []*wire.Vote) {
 	if o.relay.load.tick() == 0 {
 		o.askForReceipt(votes)
@@ -595,13 +595,13 @@ func (o *outbox) handToMembers(votes []*wire.Vote, again bool) (bytes int) {
 	o.credit.copies = len(members)
 	for _, vote := range votes {
 		c := o.votes[vote]
-		c.parcel = nil
+		c.ownBatch = nil
 		c.awaited = o.without(c, takers(members, []*wire.Vote{vote}))
 	}
 	for _, member := range members {
 		lacking := slices.DeleteFunc(slices.Clone(votes), func(vote *wire.Vote) bool {
 			c := o.votes[vote]
-			return !slices.Contains(c.awaited, member) || c.copies[member].parcel != nil
+			return !slices.Contains(c.awaited, member) || c.copies[member].ownBatch != nil
 		})
 		if len(lacking) > 0 {
 			o.handToMember(member, lacking, again)
@@ -621,7 +621,7 @@ func (o *outbox) handToMembers(votes []*wire.Vote, again bool) (bytes int) {
 }
 
 func (o *outbox) handToMember(member *peer.Peer, votes []*wire.Vote, again bool) {
-	p := &parcel{carrier: member, votes: votes, again: again, lastHop: true}
+	p := &ownBatch{firstHop: member, votes: votes, again: again, lastHop: true}
 	for _, vote := range votes {
 		c := o.votes[vote]
 		if c.copies == nil {
@@ -632,11 +632,11 @@ func (o *outbox) handToMember(member *peer.Peer, votes []*wire.Vote, again bool)
 	o.hand(p)
 }
 
-// missedMember notes that some votes of a parcel are no longer on their way to its member. It returns those for which that is news.
-func (o *outbox) missedMember(p *parcel, votes []*wire.Vote) (missed []*wire.Vote) {
+// missedMember notes that some votes of a batch are no longer on their way to its member. It returns those for which that is news.
+func (o *outbox) missedMember(p *ownBatch, votes []*wire.Vote) (missed []*wire.Vote) {
 	for _, vote := range votes {
-		if c := o.votes[vote]; c != nil && c.copies[p.carrier].parcel == p {
-			c.copies[p.carrier] = memberCopy{tries: c.copies[p.carrier].tries}
+		if c := o.votes[vote]; c != nil && c.copies[p.firstHop].ownBatch == p {
+			c.copies[p.firstHop] = memberCopy{tries: c.copies[p.firstHop].tries}
 			missed = append(missed, vote)
 		}
 	}
@@ -651,7 +651,7 @@ func (o *outbox) without(c *custody, members []*peer.Peer) []*peer.Peer {
 	shared := o.flights.strained() || o.goodput.sharedAt > max(c.added-Window, 0)
 	return slices.DeleteFunc(slices.Clone(members), func(p *peer.Peer) bool {
 		own, excused := c.copies[p], shared && now-p.Heard < longestSilence
-		hopeless := own.parcel == nil && (own.tries >= memberTries || !o.fit(p) && !excused)
+		hopeless := own.ownBatch == nil && (own.tries >= memberTries || !o.fit(p) && !excused)
 		return slices.Contains(c.holders, p) || len(c.holders) > 0 && hopeless
 	})
 }
@@ -672,37 +672,37 @@ func (r *relay) gathering() bool {
 }
 
 // gathers reports whether this node is a gatherer.
-func (r *relay) gathers() bool { return r.gathering() && r.crews.gatherers().includesSelf }
+func (r *relay) gathers() bool { return r.gathering() && r.relaySets.gatherers().includesSelf }
 
-// sendToGatherer hands own votes to a gatherer, and reports whether that is their way. The gatherer is their carrier,
-// and is checked like any other. A try that it does not ack is repeated once. A congested uplink can afford only carriers that it has seen at work.
+// sendToGatherer hands own votes to a gatherer, and reports whether that is their way. The gatherer is their first hop,
+// and is checked like any other. A try that it does not ack is repeated once. A congested uplink can afford only first hops that it has seen at work.
 func (o *outbox) sendToGatherer(votes []*wire.Vote, again bool) bool {
 	past := o.votes[votes[0]]
-	lost := past.tries == 2 && past.parcel != nil && past.parcel.gathered && !past.parcel.swallowed
+	lost := past.tries == 2 && past.ownBatch != nil && past.ownBatch.gathered && !past.ownBatch.swallowed
 	if again && !lost || !o.relay.gathering() || o.relay.gathers() || o.goodput.congested() {
 		return false
 	}
-	gatherer := pick(o.env, o.relay.crews.gatherers().others, nil, route.Uplink)
+	gatherer := pick(o.env, o.relay.relaySets.gatherers().others, nil, route.Uplink)
 	now := o.env.Now()
 	if gatherer == nil || !takes(gatherer, votes) || o.nearness(gatherer, o.recent.value(now)) < 1 {
 		return false
 	}
 	o.gathered.add(now, 1)
-	// A gatherer could send the votes back, through an accomplice or the voter's crew, and to nobody else.
+	// A gatherer could send the votes back, through an accomplice or the voter's relay set, and to nobody else.
 	audited := o.env.Rand.Float64()*o.gathered.value(now) < auditsPerSecond && !o.relay.load.strained()
-	return o.carriers.sendParcel(&parcel{carrier: gatherer, votes: votes, sent: now, again: again, gathered: true, audited: audited})
+	return o.firstHops.sendOwnBatch(&ownBatch{firstHop: gatherer, votes: votes, sent: now, again: again, gathered: true, audited: audited})
 }
 
 // bypassGatherers hands votes that gatherers have failed with to every cell, and reports whether it did.
 // Many relays then have to be mute to stop them.
 func (o *outbox) bypassGatherers(step *route.Step, votes []*wire.Vote) bool {
-	last := o.votes[votes[0]].parcel
+	last := o.votes[votes[0]].ownBatch
 	// Votes that came back may have been passed to this node, which has then handed them to the cells already.
 	if last == nil || !last.gathered || last.echoed || len(step.Cells) == 0 || !o.affords(step, votes) {
 		return false
 	}
 	for _, vote := range votes {
-		o.votes[vote].parcel = nil
+		o.votes[vote].ownBatch = nil
 		o.withhold(vote, false)
 	}
 	o.relay.cover(votes, duty{relay: true, own: true})

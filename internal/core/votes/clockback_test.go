@@ -18,7 +18,7 @@ func (w *world) setClocksBack(by time.Duration) {
 
 // Every vote is replayed whenever its time comes again.
 func TestVotesSpreadAfterAllClocksAreSetBack(t *testing.T) {
-	for _, steps := range [][]time.Duration{{3}, {19}, {23}, {26}, {34}, {50}, {28, 50, 28, 50}, slices.Repeat([]time.Duration{21}, laps+1)} {
+	for _, steps := range [][]time.Duration{{3}, {19}, {23}, {26}, {34}, {50}, {28, 50, 28, 50}, slices.Repeat([]time.Duration{21}, generations+1)} {
 		t.Run(fmt.Sprintf("%d by %d s", len(steps), steps[0]), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 3, 0)
@@ -31,7 +31,7 @@ func TestVotesSpreadAfterAllClocksAreSetBack(t *testing.T) {
 			cast := w.vote(w.nodes, 10, 2*time.Minute)
 			for i, step := range steps {
 				w.run(time.Second)
-				if i%2 == 0 { // so that laps alone must tell new votes from replays
+				if i%2 == 0 { // so that generations alone must tell new votes from replays
 					w.dropFingerprints()
 				}
 				w.setClocksBack(step * time.Second)
@@ -59,23 +59,23 @@ func TestTheOnlyVoterIsHeardIfItStartsAfterAllClocksAreSetBack(t *testing.T) {
 	w.expect(w.nodes, cast, 1)
 }
 
-// A voter has used every lap.
-func TestVotesSpreadAfterClocksAreSetBackIntoATimeWithNoFreeLap(t *testing.T) {
+// A voter has used every generation.
+func TestVotesSpreadAfterClocksAreSetBackIntoATimeWithNoFreeGeneration(t *testing.T) {
 	t.Parallel()
-	w, cast := voteWithNoFreeLap(t, func(*world) {})
+	w, cast := voteWithNoFreeGeneration(t, func(*world) {})
 	w.expect(w.nodes, cast, 1)
 }
 
 // The node cannot tell the votes from replays: see journal/assumptions.md.
-func TestVotesSpreadAfterClocksAreSetBackPastAllFingerprintsIntoATimeWithNoFreeLap(t *testing.T) {
+func TestVotesSpreadAfterClocksAreSetBackPastAllFingerprintsIntoATimeWithNoFreeGeneration(t *testing.T) {
 	knownbug.Expect(t, "were not delivered")
-	w, cast := voteWithNoFreeLap(t, (*world).dropFingerprints)
+	w, cast := voteWithNoFreeGeneration(t, (*world).dropFingerprints)
 	w.expect(w.nodes, cast, 1)
 }
 
 func TestVotesThatLookLikeReplaysAreTold(t *testing.T) {
 	t.Parallel()
-	w, cast := voteWithNoFreeLap(t, (*world).dropFingerprints)
+	w, cast := voteWithNoFreeGeneration(t, (*world).dropFingerprints)
 	w.run(tellingTime)
 	w.nodes[0].expectTold(cast)
 }
@@ -88,7 +88,7 @@ func (w *world) dropFingerprints() {
 	}
 }
 
-func voteWithNoFreeLap(t *testing.T, beforeStep func(*world)) (*world, []string) {
+func voteWithNoFreeGeneration(t *testing.T, beforeStep func(*world)) (*world, []string) {
 	w := newWorld(t, 3, 0)
 	for old := w.nodes[2]; w.clock.Now() < time.Minute; w.run(100*time.Millisecond + time.Microsecond) {
 		w.nodes[0].hear(old, batch(old.sign(w.ballot(8), old.wall())))
@@ -114,8 +114,8 @@ func TestAVoterIsHeardIfItAndItsSentryStartAfterAllClocksAreSetBack(t *testing.T
 	cast := w.vote(w.nodes[:1], 20, time.Minute)
 	w.run(3 * retention)
 	w.expect(w.nodes, cast, 1)
-	if lap := w.nodes[0].window.ownLap(); lap != 0 {
-		t.Errorf("long after that time it still votes in lap %d", lap)
+	if generation := w.nodes[0].window.ownGeneration(); generation != 0 {
+		t.Errorf("long after that time it still votes in generation %d", generation)
 	}
 }
 
@@ -185,7 +185,7 @@ func TestVotesThatAreLostAroundAStepOfAllClocksAreTold(t *testing.T) {
 	}
 }
 
-// Peers' counts do not say in which lap a vote was cast, so they give only an estimate.
+// Peers' counts do not say in which generation a vote was cast, so they give only an estimate.
 func TestANodeThatRestartsAroundAStepOfAllClocksGivesNoExactCount(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, 0)

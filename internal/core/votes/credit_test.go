@@ -82,7 +82,7 @@ func (n *node) castPatiently(data string, patience time.Duration, answer func(er
 		n.AwaitCredit(patience, Terms{}, func() {
 			vote, err := n.Draft(n.self, []byte(data), Terms{})
 			if err == nil {
-				vote.Sig = n.w.suite.Sign(n.key, vote.AppendSigned(nil, n.roll.domain))
+				vote.Sig = n.w.suite.Sign(n.key, vote.AppendSigned(nil, n.voterSet.domain))
 				err = n.Cast(vote, Terms{})
 			}
 			answer(err)

@@ -23,7 +23,7 @@ func TestManyVotersAreFoundHoweverTheirTagsLie(t *testing.T) {
 			binary.BigEndian.PutUint64(keys[i][:], uint64(tag())<<32|uint64(i))
 		}
 		listed := keys[:len(keys)/2]
-		r := newRoll(network.New("test", network.DefaultBeta, nil, listed))
+		r := newVoterSet(network.New("test", network.DefaultBeta, nil, listed))
 		var c census
 		s, votes := c.sheet(1), map[uint32]uint16{}
 		for _, key := range slices.Concat(listed, listed) {
@@ -33,7 +33,7 @@ func TestManyVotersAreFoundHoweverTheirTagsLie(t *testing.T) {
 		for i, key := range keys {
 			cast := votes[tagOf(&key)]
 			if place, found := r.find(&key); found != (i < len(listed)) || found && r.keys[place] != key || r.lists(tagOf(&key)) != (cast > 0) {
-				t.Fatalf("%s tags: key %d is at %d of the roll: %v", name, i, place, found)
+				t.Fatalf("%s tags: key %d is at %d of the voter set: %v", name, i, place, found)
 			}
 			if place, found := s.search(tagOf(&key)); found != (cast > 0) || found && s.rows[place].cast != cast {
 				t.Fatalf("%s tags: key %d, with %d votes, is in row %d: %v", name, i, cast, place, found)

@@ -39,8 +39,8 @@ func (n *node) urge() string {
 func (n *node) signUrgent() *wire.Vote {
 	v := n.sign(n.w.ballot(128), n.wall())
 	v.Rank = 0
-	v.Sig = n.w.suite.Sign(n.key, v.AppendSigned(nil, n.roll.domain))
-	v.Name(n.self, n.roll.domain)
+	v.Sig = n.w.suite.Sign(n.key, v.AppendSigned(nil, n.voterSet.domain))
+	v.Name(n.self, n.voterSet.domain)
 	return v
 }
 
@@ -97,7 +97,7 @@ func TestANodeThatVotesWithAnotherKeyIsSentUrgentVotes(t *testing.T) {
 		other.view[n].UpKbit = 1000 // so that it is no relay
 	}
 	n.urge()
-	w.vote(voters[2:], gatheredRate, 2*crewMemory)
+	w.vote(voters[2:], gatheredRate, 2*relaySetMemory)
 	cast := []string{voters[0].urge()}
 	w.run(2*oneWay + 10*time.Millisecond)
 	w.expect([]*node{n}, cast, 1)

@@ -41,13 +41,13 @@ func (w *world) votePatiently(voters []*node, rate int, d time.Duration) (taken 
 	return taken, refused
 }
 
-func TestVotesGoToTheLiveMembersWhenTheOnlyCarrierDies(t *testing.T) {
+func TestVotesGoToTheLiveMembersWhenTheOnlyFirstHopDies(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range []int{3, 6} {
 		w := newWorld(t, nodes, 0)
-		carrier := w.nodes[nodes-1]
-		w.onlyRelay(carrier)
-		w.clock.After(2*time.Second, func() { carrier.Paused = true })
+		firstHop := w.nodes[nodes-1]
+		w.onlyRelay(firstHop)
+		w.clock.After(2*time.Second, func() { firstHop.Paused = true })
 		taken, refused := w.votePatiently(w.nodes[:1], 2000, 8*time.Second)
 		w.run(Window)
 		w.expect(w.nodes[:nodes-1], taken, 1)
@@ -58,11 +58,11 @@ func TestVotesGoToTheLiveMembersWhenTheOnlyCarrierDies(t *testing.T) {
 }
 
 // Timeouts grow like this after a mass restart.
-func TestCarriersWithInflatedTimeoutsDoNotUseUpTheWindow(t *testing.T) {
+func TestFirstHopsWithInflatedTimeoutsDoNotUseUpTheWindow(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 0, func(w *world) { w.nodes[3].up = mbit })
 	voter := w.nodes[0]
-	voter.Hidden = true // so that its votes go to carriers
+	voter.Hidden = true // so that its votes go to first hops
 	for _, deaf := range w.nodes[1:3] {
 		voter.view[deaf].ObserveRTT(4 * time.Second)
 	}
@@ -75,7 +75,7 @@ func TestCarriersWithInflatedTimeoutsDoNotUseUpTheWindow(t *testing.T) {
 }
 
 // In a network of three, the slow node is the only one that could tell whether the other has spread a vote.
-func TestASlowBystanderIsNoWitnessAgainstAHealthyCarrier(t *testing.T) {
+func TestASlowBystanderIsNoWitnessAgainstAHealthyFirstHop(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, 0)
 	w.clock.After(2*time.Second, func() { w.nodes[2].choked = mbit })

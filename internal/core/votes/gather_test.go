@@ -30,7 +30,7 @@ func busyWorld(t *testing.T, setup ...func(*world)) (w *world, voters []*node) {
 }
 
 func (n *node) gatherers() (nodes []*node) {
-	for _, p := range n.relay.crews.gatherers().others {
+	for _, p := range n.relay.relaySets.gatherers().others {
 		nodes = append(nodes, p.Session.(*node))
 	}
 	return nodes
@@ -186,7 +186,7 @@ func TestANodeThatLagsDoesNotGather(t *testing.T) {
 	}
 	laggard.late = 200 * time.Millisecond
 	w.vote(voters, gatheredRate, 900*time.Millisecond)
-	if laggard.relay.crews.draw(task{}).includesSelf {
+	if laggard.relay.relaySets.draw(task{}).includesSelf {
 		t.Error("a node that lags takes itself for a gatherer")
 	}
 }
@@ -200,14 +200,14 @@ func TestGatherersChangeEachTermAndGrowWithTheLoad(t *testing.T) {
 		for _, winner := range n.gatherers() {
 			winners[winner] = true
 		}
-		w.run(crewTerm)
+		w.run(relaySetTerm)
 	}
 	if len(winners) < terms/2 {
 		t.Errorf("%d nodes gathered in %d terms", len(winners), terms)
 	}
 	n.load.peakBytes = 5000 * MaxSize
-	share := n.load.peakBytes * 16 / float64(len(n.relay.crews.gatherers().others)+1) / n.up
-	if share > crewShare {
+	share := n.load.peakBytes * 16 / float64(len(n.relay.relaySets.gatherers().others)+1) / n.up
+	if share > relaySetShare {
 		t.Errorf("the largest load takes %.2f of a gatherer's uplink", share)
 	}
 }

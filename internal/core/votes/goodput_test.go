@@ -10,20 +10,20 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-func TestTheLastWordsOfACarrierThatDiedDoNotMakeTheUplinkCongested(t *testing.T) {
+func TestTheLastWordsOfAFirstHopThatDiedDoNotMakeTheUplinkCongested(t *testing.T) {
 	t.Parallel()
 	const left, roundTrip = time.Second, 100 * time.Millisecond
 	for heardAfter, want := range map[time.Duration]bool{roundTrip / 2: false, 2 * roundTrip: true} {
 		e := env.New([32]byte{}, left+4*roundTrip, epoch, nil, nil)
 		g := newGoodput(e, &credit{copies: 1, env: e, load: &load{env: e, neighbourLag: peer.NewNeighbourLag(e, func() []*peer.Peer { return nil })}, unacked: ledger{bytes: 2 * mostOverdue}},
 			func(*peer.Peer) bool { return false })
-		carrier := &peer.Peer{RTT: roundTrip, Heard: left + heardAfter}
+		firstHop := &peer.Peer{RTT: roundTrip, Heard: left + heardAfter}
 		for range 2 * leastLoss / MaxSize {
-			g.missed(miss{carrier, left, &ownJob{votes: []*wire.Vote{{Data: make([]byte, MaxSize)}}}})
+			g.missed(miss{firstHop, left, &ownJob{votes: []*wire.Vote{{Data: make([]byte, MaxSize)}}}})
 		}
 		e.SetClock(e.Now()+loadPeriod, epoch)
 		if g.congested() != want {
-			t.Errorf("with a carrier last heard %v after the handoffs left, congested is %v", heardAfter, g.congested())
+			t.Errorf("with a first hop last heard %v after the handoffs left, congested is %v", heardAfter, g.congested())
 		}
 	}
 }

@@ -22,7 +22,7 @@ const (
 	holdTerm = time.Minute
 	// It takes a group for readerLinger after its last reader, by when that has been told of its losses.
 	readerLinger = retention + 2*Window
-	// A narrow node is narrowHandicap times less likely to be drawn as a delegate or a carrier.
+	// A narrow node is narrowHandicap times less likely to be drawn as a delegate or a first hop.
 	narrowHandicap = 2048
 	// passingTerm is longer than the wait for an echo.
 	passingTerm = 3 * time.Second
@@ -180,7 +180,7 @@ func (i *interest) review() {
 	if groups != wire.AllGroups && i.needed() {
 		groups = wire.AllGroups
 		if i.window.narrow() { // a holder that comes and goes would fetch the window each time
-			i.holdUntil = max(i.holdUntil, i.env.Now()+crewTerm)
+			i.holdUntil = max(i.holdUntil, i.env.Now()+relaySetTerm)
 			i.env.Count("vote_holds")
 		}
 	}

@@ -391,7 +391,7 @@ func TestAStarvedVoterCountsOnlyTheVotesThatNoWitnessHas(t *testing.T) {
 		w, narrow, holders := narrowWorld(t)
 		voter := narrow[0]
 		w.starve(3 * time.Second)
-		w.vote(narrow[:1], 400, 2*time.Second) // so that it goes through carriers, and sees them at work
+		w.vote(narrow[:1], 400, 2*time.Second) // so that it goes through first hops, and sees them at work
 		before := voter.givenUp()
 		for _, n := range w.nodes {
 			n.filter = func(m wire.Message) wire.Message {

@@ -254,7 +254,7 @@ func (n *node) cast(data string) (err error) {
 	n.do(func() {
 		var v *wire.Vote
 		if v, err = n.Draft(n.self, []byte(data), Terms{Urgent: n.urges}); err == nil {
-			v.Sig = n.w.suite.Sign(n.key, v.AppendSigned(nil, n.roll.domain))
+			v.Sig = n.w.suite.Sign(n.key, v.AppendSigned(nil, n.voterSet.domain))
 			err = n.Cast(v, Terms{})
 		}
 	})

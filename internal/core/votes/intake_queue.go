@@ -16,7 +16,7 @@ import (
 const (
 	hurried  = iota // urgent votes, by express
 	upperHop        // votes to hand on, for which whole subtrees wait
-	firstHop        // votes that this node gathers
+	toGather        // votes that this node gathers
 	lastHop         // votes to send to a neighbourhood
 	toJudge         // votes that come from the background batch
 	fetched         // answers in recovery, which have little of the window left
@@ -173,7 +173,7 @@ func (in *intake) due(which int) env.Time {
 		return now
 	case which <= lastHop && (which < lastHop || !starved) && len(q.entries)*in.window.meanSize() >= fullRun:
 		return now
-	case which == firstHop:
+	case which == toGather:
 		return q.flushed + in.load.gatherTick() + in.load.stretch()
 	case which == leaf, which == fetched:
 		return q.opened + tick
@@ -295,7 +295,7 @@ func (in *intake) startBatch() {
 	if b.running {
 		return
 	}
-	suite, domain, judge := in.suite, in.roll.domain, in.judge
+	suite, domain, judge := in.suite, in.voterSet.domain, in.judge
 	if len(b.votes) == 0 && (judge == nil || !slices.ContainsFunc(b.entries, awaitsVerdict)) {
 		in.finish()
 		return
@@ -314,7 +314,7 @@ func (in *intake) startBatch() {
 func (in *intake) drain(q *queue, b *verification) {
 	now, wall := in.env.Now(), in.window.now()
 	looked, copies := 0, 0
-	in.roll.prefetchLimits(q.entries[:min(len(q.entries), maxBatch)])
+	in.voterSet.prefetchLimits(q.entries[:min(len(q.entries), maxBatch)])
 	for ; looked < len(q.entries) && b.weight < maxBatch; looked++ {
 		e := q.entries[looked]
 		if e.stage <= verified && b.fresh.find(e.vote) != nil {
@@ -357,7 +357,7 @@ func (in *intake) stillWanted(e *entry, wall uint64) bool {
 // finish acts on the batch, and sends on what is to be sent.
 func (in *intake) finish() {
 	b, wall, start := &in.batch, in.window.now(), in.window.start()
-	in.roll.prefetchLimits(b.entries)
+	in.voterSet.prefetchLimits(b.entries)
 	for i := range b.entries {
 		in.settle(&b.entries[i], b.genuine[i], b.verdicts[i], wall, start)
 	}
@@ -388,7 +388,7 @@ func (in *intake) startBackground() {
 		return
 	}
 	b.running = true
-	suite, domain := in.suite, in.roll.domain
+	suite, domain := in.suite, in.voterSet.domain
 	began := in.env.Now()
 	done := func() {
 		in.backgroundTook = in.env.Now() - began

@@ -54,7 +54,7 @@ func TestVotesWaitForABlockOnlyOnALateNode(t *testing.T) {
 func TestVotesAreLateButNotLostWhileBlocksTakeAllTheTime(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 0, pushOnly)
-	// The crew is the fastest nodes, so this one relays nothing.
+	// The relay set is the fastest nodes, so this one relays nothing.
 	n := w.nodes[0]
 	n.up = mbit
 	for _, o := range w.nodes[1:] {

@@ -237,7 +237,7 @@ func TestBadMessagesAreCountedDrops(t *testing.T) {
 	}
 }
 
-func TestRollFindsVotersHoweverTheirKeysLie(t *testing.T) {
+func TestVoterSetFindsVotersHoweverTheirKeysLie(t *testing.T) {
 	t.Parallel()
 	source := rand.NewChaCha8([32]byte{})
 	for _, zeros := range []int{0, 5} {
@@ -247,7 +247,7 @@ func TestRollFindsVotersHoweverTheirKeysLie(t *testing.T) {
 		}
 		listed := keys[:1000]
 		slices.SortFunc(listed, ident.Key.Compare)
-		r := &roll{keys: listed}
+		r := &voterSet{keys: listed}
 		for i := range keys {
 			if at, ok := r.find(&keys[i]); ok != (i < len(listed)) || ok && at != i {
 				t.Fatalf("key %d: found %v at %d", i, ok, at)

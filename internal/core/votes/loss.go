@@ -30,12 +30,12 @@ const censusRate, censusBurst, questionRows = 1000, 4000, 100
 //
 // Invariant: each vote is among those that came at most once. Noted twice, it would hide the loss of another.
 type losses struct {
-	env    *env.Env
-	asker  *ask.Asker
-	out    *sender
-	window *window
-	roll   *roll
-	table  peer.Table
+	env      *env.Env
+	asker    *ask.Asker
+	out      *sender
+	window   *window
+	voterSet *voterSet
+	table    peer.Table
 	// reporter tells readers.
 	reporter *reporter
 	// accounts does all this for the readers that name groups.
@@ -151,7 +151,7 @@ func (l *losses) drop(vote *wire.Vote, cause env.Counter, wall uint64) {
 	index, unlisted := vote.Time>>slotBits, cause == "drop_vote_unlisted_voter"
 	c, record := l.of(index, wall), droppedUntimely
 	known := !unlisted && (c == nil && l.knownAlready(vote, wall) || c != nil && l.window.mayHaveEvicted(vote))
-	if known || l.came(vote, wall, l.roll.lists(tagOf(&vote.Voter))) {
+	if known || l.came(vote, wall, l.voterSet.lists(tagOf(&vote.Voter))) {
 		record = droppedCounted
 	}
 	// Lists need not change together, so nothing is amiss until the vote can no longer be fetched.
@@ -425,7 +425,7 @@ func (l *losses) merge(period uint64, counts []wire.VoterCount) *sheet {
 	}
 	s := census.sheet(period)
 	for _, theirs := range counts {
-		if l.roll.lists(theirs.Voter) {
+		if l.voterSet.lists(theirs.Voter) {
 			census.merge(s, theirs)
 		}
 	}
@@ -526,7 +526,7 @@ func (l *losses) count(first, last uint64, lost int) {
 	}
 }
 
-// keptDrops bounds each generation of dropped votes to about 1 MB. Fewer count some copies in a flood.
+// keptDrops bounds each of the two maps of dropped votes to about 1 MB. Fewer count some copies in a flood.
 const keptDrops = 48 << 10
 
 // dropRecord says what was done about a vote's first drop.

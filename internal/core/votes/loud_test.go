@@ -103,7 +103,7 @@ func TestALoudVoterThatProducesLargeBlocksLosesNothing(t *testing.T) {
 	}
 }
 
-// How much is in flight at the fall, and whether it is noticed, depends on where the voter's carriers are.
+// How much is in flight at the fall, and whether it is noticed, depends on where the voter's first hops are.
 func TestAFallToATenthLosesNothingWhereverTheVoterIs(t *testing.T) {
 	votes.SkipUnlessLong(t)
 	t.Parallel()
@@ -121,7 +121,7 @@ func TestAFallToATenthLosesNothingWhereverTheVoterIs(t *testing.T) {
 }
 
 // On these seeds the mute peers are the voter's first choices, one after another.
-func TestMuteCarriersLoseNothingWhereverTheVoterIs(t *testing.T) {
+func TestMuteFirstHopsLoseNothingWhereverTheVoterIs(t *testing.T) {
 	votes.SkipUnlessLong(t)
 	t.Parallel()
 	for _, seed := range []int{11, 14, 18, 25, 29} {
@@ -147,8 +147,8 @@ func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 		mbit     float64
 		mute     bool
 	}{
-		{"to a quarter as its carriers turn mute", []string{"votes.rate=500"}, []int{1010, 1023, 1032}, time.Second, 2.5, true},
-		{"to a quarter, when a mute carrier's parcel must not wait behind others' searches", []string{"votes.rate=500"}, []int{9019, 150050}, time.Second, 2.5, true},
+		{"to a quarter as its first hops turn mute", []string{"votes.rate=500"}, []int{1010, 1023, 1032}, time.Second, 2.5, true},
+		{"to a quarter, when a mute first hop's batch must not wait behind others' searches", []string{"votes.rate=500"}, []int{9019, 150050}, time.Second, 2.5, true},
 		{"to a twelfth", nil, []int{1010, 1022}, 2 * time.Second, 0.8, false},
 		{"to a twelfth under small votes", []string{"votes.size=300", "votes.rate=2200"}, []int{1022}, 2 * time.Second, 0.8, false},
 		{"unseen before a burst", []string{"votes.rate=400", "votes.spread=100ms"}, []int{1002, 1016}, 2500 * time.Millisecond, 2, false},
@@ -178,7 +178,7 @@ func TestAFallenUplinkIsKeptForTheVotesThatHaveYetToCrossIt(t *testing.T) {
 	}
 }
 
-// This voter's carriers are 160 to 320 ms away.
+// This voter's first hops are 160 to 320 ms away.
 func TestAFallToATwentiethLosesNothing(t *testing.T) {
 	t.Parallel()
 	for _, v := range fallToATwentieth(t, 20012).Violations {

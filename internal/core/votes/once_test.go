@@ -111,7 +111,7 @@ func TestSlowSignersVoteIsRefusedRatherThanLost(t *testing.T) {
 	for took, want := range map[time.Duration]error{MaxSigning - time.Millisecond: nil, MaxSigning + time.Millisecond: ErrStale} {
 		var v *wire.Vote
 		n.do(func() { v, _ = n.Draft(n.self, []byte(took.String()), Terms{}) })
-		v.Sig = w.suite.Sign(n.key, v.AppendSigned(nil, n.roll.domain))
+		v.Sig = w.suite.Sign(n.key, v.AppendSigned(nil, n.voterSet.domain))
 		w.run(took)
 		n.do(func() {
 			if err := n.Cast(v, Terms{}); !errors.Is(err, want) {

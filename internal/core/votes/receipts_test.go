@@ -25,7 +25,7 @@ func (c *caller) cast(n *node, data string) {
 			if err != nil {
 				return
 			}
-			vote.Sig = n.w.suite.Sign(n.key, vote.AppendSigned(nil, n.roll.domain))
+			vote.Sig = n.w.suite.Sign(n.key, vote.AppendSigned(nil, n.voterSet.domain))
 			if n.Cast(vote, Terms{}) != nil {
 				return
 			}

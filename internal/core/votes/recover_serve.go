@@ -15,11 +15,11 @@ import (
 
 // server answers the polls and wants of peers.
 type server struct {
-	env    *env.Env
-	out    *sender
-	roll   *roll
-	window *window
-	outbox *outbox
+	env      *env.Env
+	out      *sender
+	voterSet *voterSet
+	window   *window
+	outbox   *outbox
 	// reporter knows the periods for which the node can vouch.
 	reporter *reporter
 
@@ -31,8 +31,8 @@ type server struct {
 // asker is what one peer has used of its limits.
 type asker struct{ requests, bytes env.Bucket }
 
-func newServer(out *sender, r *roll, w *window, o *outbox, reporter *reporter) *server {
-	return &server{env: out.env, out: out, roll: r, window: w, outbox: o, reporter: reporter}
+func newServer(out *sender, r *voterSet, w *window, o *outbox, reporter *reporter) *server {
+	return &server{env: out.env, out: out, voterSet: r, window: w, outbox: o, reporter: reporter}
 }
 
 // admit charges a peer for one request, or returns nil if it is over its limit.
@@ -67,16 +67,16 @@ func (s *server) answerPoll(from *peer.Peer, poll *wire.VoteTally, end uint64) b
 		return false
 	}
 	tally := s.window.shownTo(from, s.window.answer(poll, end))
-	if tally.Lap = uint8(s.window.freeLap(0)); poll.Groups != wire.AllGroups {
+	if tally.Generation = uint8(s.window.freeGeneration(0)); poll.Groups != wire.AllGroups {
 		tally.Load = s.outbox.relay.load.tell()
 	}
-	if s.outbox.upstream.private(from) { // it can ask nobody else. Among all nodes, a lap that is passed on would go round for good
-		tally.Lap = uint8(s.window.ownLap())
+	if s.outbox.upstream.private(from) { // it can ask nobody else. Among all nodes, a generation that is passed on would go round for good
+		tally.Generation = uint8(s.window.ownGeneration())
 		s.reporter.vouched(tally)
 	}
 	tally.Ration = s.outbox.relay.load.rationing.report()
 	for _, asked := range poll.Voters[:min(len(poll.Voters), askedVoters)] {
-		tally.Voters = append(tally.Voters, wire.Listing{Voter: asked.Voter, Listed: s.roll.lists(asked.Voter)})
+		tally.Voters = append(tally.Voters, wire.Listing{Voter: asked.Voter, Listed: s.voterSet.lists(asked.Voter)})
 	}
 	if s.afford(a, uplink.WireSize(tally)) {
 		s.out.send(from, rankControl, tally)

@@ -28,9 +28,9 @@ const (
 // express brings urgent votes to the nodes that vote, ahead of the push and by other ways. Its relays are near the voter,
 // so a vote crosses the world once. Nothing is acked or sent again: the push brings every vote all the same.
 type express struct {
-	env   *env.Env
-	relay *relay
-	roll  *roll
+	env      *env.Env
+	relay    *relay
+	voterSet *voterSet
 
 	budget env.Bucket
 	// pacer is due when the relay has paused for its last sends.
@@ -39,11 +39,11 @@ type express struct {
 	subscribers peer.Slot[env.Time]
 	renewAt     env.Time // of the node's own subscription
 
-	errands []pile[errand]
+	urgentTasks []pile[urgentTask]
 }
 
-// errand is the task of bringing urgent votes to the node's own subtree of some depth, by so many paths.
-type errand struct{ depth, paths int }
+// urgentTask is the task of bringing urgent votes to the node's own subtree of some depth, by so many paths.
+type urgentTask struct{ depth, paths int }
 
 // take has the next flush send on a vote that the node has just accepted. One that it had before is not sent again, so a replay costs nothing.
 func (x *express) take(e *entry) {
@@ -54,8 +54,8 @@ func (x *express) take(e *entry) {
 	if d.depth == ident.MaxDepth {
 		return
 	}
-	voter, listed := x.roll.place(&vote.Voter, int(e.voter))
-	if !listed || !x.roll.hurried[voter].Take(x.env.Now(), 1, 2*urgentRate, 2*urgentRate) {
+	voter, listed := x.voterSet.place(&vote.Voter, int(e.voter))
+	if !listed || !x.voterSet.hurried[voter].Take(x.env.Now(), 1, 2*urgentRate, 2*urgentRate) {
 		x.env.Count("drop_vote_express")
 		return
 	}
@@ -64,7 +64,7 @@ func (x *express) take(e *entry) {
 		paths = x.paths(&vote.Voter)
 		x.subscribe()
 	}
-	x.errands = addTo(x.errands, errand{int(d.depth), paths}, vote)
+	x.urgentTasks = addTo(x.urgentTasks, urgentTask{int(d.depth), paths}, vote)
 }
 
 // paths returns how many ways a key's urgent votes take. That is none where too many keys are as loud, and the tick serves them best.
@@ -75,12 +75,12 @@ func (x *express) paths(voter *ident.Key) int {
 
 func (x *express) flush() {
 	var runs []pile[hop]
-	for _, p := range x.errands {
+	for _, p := range x.urgentTasks {
 		for _, h := range x.hops(p.key.depth, p.key.paths) {
 			runs = addTo(runs, h, p.votes...)
 		}
 	}
-	x.errands = nil
+	x.urgentTasks = nil
 	for _, run := range runs {
 		x.send(run.key, run.votes)
 	}
@@ -107,7 +107,7 @@ func (x *express) hops(depth, paths int) (hops []hop) {
 			hops = x.relays(hops, cell, paths)
 		}
 		if step.Next == route.Done && !r.table.Reachable() { // it does not know all the members that are behind NAT too
-			return x.relays(hops, r.router.Cell(r.crews.self.Subtree(depth)), paths)
+			return x.relays(hops, r.router.Cell(r.relaySets.self.Subtree(depth)), paths)
 		}
 		for _, p := range step.Members {
 			if x.serves(p) {
@@ -134,7 +134,7 @@ func (x *express) relays(hops []hop, cell route.Cell, count int) []hop {
 
 // serves reports whether a member is sent urgent votes.
 func (x *express) serves(p *peer.Peer) bool {
-	_, listed := x.roll.place(&p.Key, 0)
+	_, listed := x.voterSet.place(&p.Key, 0)
 	return (listed || x.env.Now() < x.subscribers.Get(p)) && p.Usable(x.env.Now())
 }
 
@@ -165,12 +165,12 @@ func (x *express) send(h hop, votes []*wire.Vote) {
 // subscribe asks the neighbourhood for urgent votes, if the node votes with another key than its own, or for a private peer.
 func (x *express) subscribe() {
 	r, now := x.relay, x.env.Now()
-	if _, listed := x.roll.place(&r.crews.key, 0); listed || now < x.renewAt || r.table.BehindSentries() {
+	if _, listed := x.voterSet.place(&r.relaySets.key, 0); listed || now < x.renewAt || r.table.BehindSentries() {
 		return
 	}
 	x.renewAt = now + subscriptionTerm/3
 	// Members may take their neighbourhood to be larger than this node does.
-	for _, p := range r.table.Within(r.crews.self.Subtree(max(r.table.Depth()-1, 0))) {
+	for _, p := range r.table.Within(r.relaySets.self.Subtree(max(r.table.Depth()-1, 0))) {
 		if p.Reachable {
 			r.out.send(p, rankControl, &wire.VoteExpress{})
 		}

@@ -117,7 +117,7 @@ func (j *job) Choose(tried []*peer.Peer) *peer.Peer {
 		// wake the whole subtree.
 		j.abandoned = func() { h.env.Add("drop_vote_no_echo", len(j.message.Votes)) }
 		return nil
-	case unechoed && last.Score(now) >= crewScore:
+	case unechoed && last.Score(now) >= relaySetScore:
 		last.Blame(now)
 	}
 	if j.choose == nil {
@@ -184,7 +184,7 @@ func (j *job) AckDelay(to *peer.Peer) time.Duration {
 
 // Abandoned implements handoff.Work.
 func (j *job) Abandoned() {
-	if j.own != nil && j.own.parcel != nil { // a carrier's late ack may yet spare the second try
+	if j.own != nil && j.own.ownBatch != nil { // a first hop's late ack may yet spare the second try
 		j.all.env.After(missMemory, func() { j.all.end(j) })
 	} else {
 		j.all.end(j)

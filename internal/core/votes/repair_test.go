@@ -27,7 +27,7 @@ func (w *world) recoverOnlyWith(one *node, edit func(from, to *node, m wire.Mess
 
 // The censor is the victim's gatherer. It hands a vote on to the victim's neighbourhood,
 // so the victim sees it come back, and to nobody else.
-func TestVotesThatTheirCarrierConfinesAreSpreadAgain(t *testing.T) {
+func TestVotesThatTheirFirstHopConfinesAreSpreadAgain(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		confined func(*wire.Vote) bool
@@ -99,7 +99,7 @@ func wantOfAll(voter *node) *wire.VoteWant {
 	return want
 }
 
-// The first delegates swallow the vote, and so does every carrier of a repair.
+// The first delegates swallow the vote, and so does every first hop of a repair.
 func TestAPeerThatLacksARepairedVoteBringsItToItsCell(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2*busyNodes, busyDepth)

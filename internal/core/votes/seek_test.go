@@ -157,11 +157,11 @@ func TestAVoteThatOnlyNodesWithFullUplinksHoldSpreadsAfterItsWindow(t *testing.T
 	t.Parallel()
 	w := newWorld(t, 5, 0)
 	w.run(Window)
-	voter, carrier := w.nodes[0], w.nodes[1]
-	w.clock.Every(time.Millisecond, func() { voter.relay.outbox.unsentBytes, carrier.relay.outbox.unsentBytes = 1<<30, 1<<30 })
+	voter, firstHop := w.nodes[0], w.nodes[1]
+	w.clock.Every(time.Millisecond, func() { voter.relay.outbox.unsentBytes, firstHop.relay.outbox.unsentBytes = 1<<30, 1<<30 })
 	vote := voter.sign("x", voter.wall())
-	voter.hear(carrier, batch(vote))
-	carrier.hear(voter, batch(vote))
+	voter.hear(firstHop, batch(vote))
+	firstHop.hear(voter, batch(vote))
 	w.run(Window - time.Second)
 	w.expect(w.nodes[2:], []string{"x"}, 0)
 	w.run(retention)

@@ -14,7 +14,7 @@ func TestAMuteRelayOfTheLastHopIsFoundAndItsVotesAreHandedOnAgain(t *testing.T) 
 	gatherers := voters[0].gatherers()
 	relay := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool {
 		apart := !slices.ContainsFunc(gatherers, func(g *node) bool { return g.id.Shared(n.id) >= busyDepth })
-		return apart && n.relay.crews.of(busyDepth).includesSelf
+		return apart && n.relay.relaySets.of(busyDepth).includesSelf
 	})]
 	relay.filter = mute
 	w.vote(voters, gatheredRate, checkPause+time.Second)
@@ -51,8 +51,8 @@ func TestVotesThatWaitForAFullBatchAreServedToAWitnessAndDoNotHoldUpUrgentOnes(t
 	w.run(batchWait)
 	arrive := func(data string, rank uint16) *wire.Vote {
 		vote := &wire.Vote{Time: n.window.now(), Rank: rank, Data: []byte(data)}
-		vote.Sig = w.suite.Sign(voter.key, vote.AppendSigned(nil, n.roll.domain))
-		vote.Name(voter.self, n.roll.domain)
+		vote.Sig = w.suite.Sign(voter.key, vote.AppendSigned(nil, n.voterSet.domain))
+		vote.Name(voter.self, n.voterSet.domain)
 		n.intake.queues[leaf].flushed = n.env.Now()
 		n.hear(voter, batch(vote))
 		return vote

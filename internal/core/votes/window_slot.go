@@ -16,11 +16,11 @@ import (
 // slot is the set of genuine votes whose Time lies in one period.
 type slot struct {
 	set
-	index   uint64
-	laps    [laps]bool          // of its votes
-	opened  env.Time            // when the latest of those began
-	stretch *stretch            // which covers it once it is forgotten
-	marks   map[*wire.Vote]mark // only for the votes that were relayed, came by express or are withheld
+	index       uint64
+	generations [generations]bool   // of its votes
+	opened      env.Time            // when the latest of those began
+	stretch     *stretch            // which covers it once it is forgotten
+	marks       map[*wire.Vote]mark // only for the votes that were relayed, came by express or are withheld
 
 	bytes int
 	sum   wire.SlotSum // of the votes that are not withheld
@@ -28,7 +28,7 @@ type slot struct {
 	whole wire.SlotSum // of all the votes
 	// byGroup is the parts of sum, or nil.
 	byGroup *groupSums
-	// holders are up to two peers whose tallies have shown all the votes. One of two is not a vote's carrier.
+	// holders are up to two peers whose tallies have shown all the votes. One of two is not a vote's first hop.
 	holders []*peer.Peer
 	// watched has the votes that entered the network from this node, and may need a repair.
 	watched map[*wire.Vote]suspicion

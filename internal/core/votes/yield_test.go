@@ -214,15 +214,15 @@ func TestAStarvedRelayPausesFromWhenABlockIsDueUntilAfterIt(t *testing.T) {
 func TestAStarvedNeighbourhoodSharesItsLastHop(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 6, 0)
-	crewSize := func() int {
+	relaySetSize := func() int {
 		n := w.nodes[0]
 		n.load.peakBytes = 1e6
-		return len(n.relay.crews.draw(task{lastHop: true}).others)
+		return len(n.relay.relaySets.draw(task{lastHop: true}).others)
 	}
-	calm := crewSize()
+	calm := relaySetSize()
 	w.starve(time.Second)
-	if starved := crewSize(); calm > 1 || starved < 5 {
-		t.Errorf("the crew had %d other members, and then %d", calm, starved)
+	if starved := relaySetSize(); calm > 1 || starved < 5 {
+		t.Errorf("the relay set had %d other members, and then %d", calm, starved)
 	}
 }
 

@@ -43,7 +43,7 @@ func TestMemoryComesBackOnlyOnceTheSenderHasSealedIt(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		s, back := clearSealer{make(chan struct{})}, false
 		r.do(t, func() {
-			r.Send(wire.Datagram{Run: &wire.Run{Sealer: s, Messages: slices.Repeat([]wire.Message{&wire.Shred{}}, FullParcel)}})
+			r.Send(wire.Datagram{Run: &wire.Run{Sealer: s, Messages: slices.Repeat([]wire.Message{&wire.Shred{}}, FullBatch)}})
 			r.AfterSealing(func() { back = true })
 		})
 		r.do(t, func() {})

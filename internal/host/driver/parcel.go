@@ -8,8 +8,8 @@ import (
 // sendPiece is how many bytes are sealed before they go to the socket, so that they are still in the cache.
 const sendPiece = 96 << 10
 
-// parcel is what the core has sent, in order, in memory that is used again.
-type parcel struct {
+// sendBatch is what the core has sent, in order, in memory that is used again.
+type sendBatch struct {
 	entries   []entry
 	bytes     []byte         // of the entries that are sealed
 	messages  []wire.Message // of the others
@@ -22,7 +22,7 @@ type entry struct {
 	run wire.Run
 }
 
-func (p *parcel) add(d wire.Datagram) {
+func (p *sendBatch) add(d wire.Datagram) {
 	p.datagrams += d.Count()
 	if d.Run == nil {
 		at := len(p.bytes)
@@ -37,21 +37,21 @@ func (p *parcel) add(d wire.Datagram) {
 	p.entries = append(p.entries, entry{d, run})
 }
 
-func (p *parcel) reset() {
+func (p *sendBatch) reset() {
 	clear(p.entries) // so that blocks and outgrown arrays can be freed
 	clear(p.messages)
-	*p = parcel{entries: p.entries[:0], bytes: p.bytes[:0], messages: p.messages[:0]}
+	*p = sendBatch{entries: p.entries[:0], bytes: p.bytes[:0], messages: p.messages[:0]}
 }
 
-// packer is the memory in which one goroutine seals parcels.
+// packer is the memory in which one goroutine seals batches.
 type packer struct {
 	socket udp.Socket
 	list   []wire.Datagram
 	bytes  []byte
 }
 
-// send seals a parcel's runs, writes all of it, and empties it.
-func (k *packer) send(p *parcel) {
+// send seals a batch's runs, writes all of it, and empties it.
+func (k *packer) send(p *sendBatch) {
 	for rest := p.entries; len(rest) > 0; {
 		if rest[0].run.Sealer == nil {
 			k.list, rest = append(k.list, rest[0].Datagram), rest[1:]

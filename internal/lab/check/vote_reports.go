@@ -20,7 +20,7 @@ func (b *ballot) covers(n *node, m record.Missed, v plan.Vote) bool {
 	}
 	skew := voter.ahead - n.ahead
 	signed := min(voter.Votes.SignedBy(v), b.plan.End)
-	return m.To >= v.At+skew-behind-b.record.Tolerance && m.From <= signed+skew+ahead+lapRounding+b.record.Tolerance
+	return m.To >= v.At+skew-behind-b.record.Tolerance && m.From <= signed+skew+ahead+generationRounding+b.record.Tolerance
 }
 
 // checkExact holds that a stream lacks as many votes as its exact reports say, in their times, and that it marks none late too soon.

@@ -334,7 +334,7 @@ func TestANodeWithAQuorumInReachGetsReady(t *testing.T) {
 }
 
 // Node 5 is behind NAT, so four of the seven nodes that can be dialed are gone. It has three ready peers.
-func TestOutnumberedPeersAreAQuorumOnlyAfterABriefPause(t *testing.T) {
+func TestPeersInAMinorityAreAQuorumOnlyAfterABriefPause(t *testing.T) {
 	neverReadyAfter := func(kind scenario.Kind, span time.Duration) func(*world) {
 		return func(w *world) {
 			w.plan.End = 60 * sec

@@ -10,7 +10,7 @@ import (
 
 // Votes a second, from all voters together.
 const (
-	// The usual range holds rates with and without a crew.
+	// The usual range holds rates with and without a relay set.
 	minVotes, maxVotes = 4, 128
 	// Votes are gathered from 275 a second, so faults that silence voters also end that and start it again.
 	minGatheredVotes, maxGatheredVotes = 320, 480

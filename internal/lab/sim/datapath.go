@@ -52,17 +52,17 @@ func (p *process) chargeRead(at int) {
 }
 
 // senderLead is about how much work the sender may have before the owner waits for it.
-const senderLead = driver.MaxParcels * driver.FullParcel * 3 / 2 * sealCost
+const senderLead = driver.MaxBatches * driver.FullBatch * 3 / 2 * sealCost
 
 // chargeSend charges for a datagram, which may need a call of its own, and returns when it leaves the node.
-// The real sender takes a turn's first full parcel too, but only once that is full. Here the owner sends that one.
+// The real sender takes a turn's first full batch too, but only once that is full. Here the owner sends that one.
 func (p *process) chargeSend(c cargo, call bool) (leaves time.Duration) {
 	p.spend([...]time.Duration{otherCargo: queueCost, manifestCargo: stripeCost, shredCargo: listCost}[c])
 	work := sealCost
 	if call {
 		work += callCost
 	}
-	if p.handed++; p.scheduled() || p.handed <= driver.FullParcel && p.senderBusy <= p.busy {
+	if p.handed++; p.scheduled() || p.handed <= driver.FullBatch && p.senderBusy <= p.busy {
 		p.spend(work)
 		return p.busy
 	}

@@ -18,7 +18,7 @@ func TestTheOperatorForcesReadinessOnlyIfNoQuorumCanForm(t *testing.T) {
 		{"most are left, and all of them restart", 4, 0, 6, 0},
 		{"half are left, and three stayed ready", 5, 0, 2, 0},
 		{"two stayed ready, and need a third", 5, 0, 3, 1},
-		{"three stayed ready, and are outnumbered", 6, 0, 1, 1},
+		{"three stayed ready, and are in a minority", 6, 0, 1, 1},
 		{"none stayed ready", 6, 0, 4, 3},
 	} {
 		t.Run(c.name, func(t *testing.T) {

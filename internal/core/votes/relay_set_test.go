@@ -59,11 +59,11 @@ func TestAWinnerHasAStandInIfItFailsAndNotIfItOnlyLags(t *testing.T) {
 	n := voters[0]
 	winner := n.view[n.gatherers()[0]]
 	winner.SetLag(200 * time.Millisecond)
-	if c := n.relay.crews.draw(task{}); slices.Contains(c.others, winner) || c.standsIn {
+	if c := n.relay.relaySets.draw(task{}); slices.Contains(c.others, winner) || c.standsIn {
 		t.Errorf("a winner that lags: it is kept, or stood in for (%v)", c.standsIn)
 	}
-	*n.relay.crews.benched.Of(winner) = env.Never
-	if !n.relay.crews.draw(task{}).standsIn {
+	*n.relay.relaySets.benched.Of(winner) = env.Never
+	if !n.relay.relaySets.draw(task{}).standsIn {
 		t.Error("nobody stands in for a winner that has failed too")
 	}
 }

@@ -15,15 +15,15 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// crew is the fewest fast nodes that can take one step with all the network's votes: one, unless votes are many or
+// relaySet is the fewest fast nodes that can take one step with all the network's votes: one, unless votes are many or
 // links slow. The fewer they are, the fewer and fuller are their sends.
 //
-// Nodes draw a crew alike, by a lottery that is seeded with the time, each among the candidates that it knows.
+// Nodes draw a relay set alike, by a lottery that is seeded with the time, each among the candidates that it knows.
 // Where two differ, that costs only some sends.
-type crew struct {
+type relaySet struct {
 	others       []*peer.Peer
 	includesSelf bool
-	// rest are the other candidates, for when the crew fails or is over its budget.
+	// rest are the other candidates, for when the relay set fails or is over its budget.
 	rest []*peer.Peer
 	// standsIn says that a winner was left out for its conduct, which the others may not know of.
 	standsIn bool
@@ -33,16 +33,16 @@ type crew struct {
 	mostBytes float64
 }
 
-// task is a step that a crew takes.
+// task is a step that a relay set takes.
 type task struct {
-	// subtree is where the votes are to go. The crew is drawn from it.
+	// subtree is where the votes are to go. The relay set is drawn from it.
 	subtree ident.Subtree
 	// lastHop says that the subtree lies within a neighbourhood.
 	lastHop bool
 }
 
-// crews keeps the present crew for each task.
-type crews struct {
+// relaySets keeps the present relay set for each task.
+type relaySets struct {
 	env      *env.Env
 	self     ident.ID
 	key      ident.Key
@@ -50,30 +50,30 @@ type crews struct {
 	out      *sender
 	window   *window
 	load     *load
-	byTask   map[task]*crew
+	byTask   map[task]*relaySet
 	interest *interest
 	// benched is until when a peer that has failed a spot check is left out.
 	benched peer.Slot[env.Time]
 }
 
-func newCrews(c Config, out *sender, w *window, l *load) *crews {
-	return &crews{env: c.Env, self: c.Self, key: c.Key, table: c.Table, out: out, window: w, load: l, byTask: map[task]*crew{}}
+func newRelaySets(c Config, out *sender, w *window, l *load) *relaySets {
+	return &relaySets{env: c.Env, self: c.Self, key: c.Key, table: c.Table, out: out, window: w, load: l, byTask: map[task]*relaySet{}}
 }
 
-// of returns the last hop's crew for the node's own subtree of a depth, or for its neighbourhood if that is smaller.
-func (cs *crews) of(depth uint8) *crew {
+// of returns the last hop's relay set for the node's own subtree of a depth, or for its neighbourhood if that is smaller.
+func (cs *relaySets) of(depth uint8) *relaySet {
 	return cs.present(task{subtree: cs.self.Subtree(max(int(depth), cs.table.Depth())), lastHop: true})
 }
 
-// ofCell returns the crew that takes votes on in another node's cell.
-func (cs *crews) ofCell(cell route.Cell) *crew {
+// ofCell returns the relay set that takes votes on in another node's cell.
+func (cs *relaySets) ofCell(cell route.Cell) *relaySet {
 	return cs.present(task{subtree: cell.Subtree, lastHop: cell.Last()})
 }
 
-// gatherers returns the crew for the first step.
-func (cs *crews) gatherers() *crew { return cs.present(task{}) }
+// gatherers returns the relay set for the first step.
+func (cs *relaySets) gatherers() *relaySet { return cs.present(task{}) }
 
-func (cs *crews) present(t task) *crew {
+func (cs *relaySets) present(t task) *relaySet {
 	c := cs.byTask[t]
 	unfit := func(p *peer.Peer) bool { return !cs.fit(p) }
 	if c == nil || cs.env.Now() >= c.until || cs.load.peakBytes > c.mostBytes || slices.ContainsFunc(c.others, unfit) {
@@ -83,16 +83,18 @@ func (cs *crews) present(t task) *crew {
 	return c
 }
 
-func (cs *crews) fit(p *peer.Peer) bool { return cs.sound(p) && p.Promptness() >= crewPromptness }
-
-// sound is fit, but for the lag.
-func (cs *crews) sound(p *peer.Peer) bool {
-	return cs.benched.Get(p) <= cs.env.Now() && p.Usable(cs.env.Now()) && p.Score(cs.env.Now()) >= crewScore && cs.load.fitsDownlinkOf(p)
+func (cs *relaySets) fit(p *peer.Peer) bool {
+	return cs.sound(p) && p.Promptness() >= relaySetPromptness
 }
 
-// pick returns a candidate to give some bytes of work to, from the crew if it can. It leaves out those that are slower
+// sound is fit, but for the lag.
+func (cs *relaySets) sound(p *peer.Peer) bool {
+	return cs.benched.Get(p) <= cs.env.Now() && p.Usable(cs.env.Now()) && p.Score(cs.env.Now()) >= relaySetScore && cs.load.fitsDownlinkOf(p)
+}
+
+// pick returns a candidate to give some bytes of work to, from the relay set if it can. It leaves out those that are slower
 // than this node, and for whom that would be too long a backlog.
-func (cs *crews) pick(c *crew, tried []*peer.Peer, bytes int) *peer.Peer {
+func (cs *relaySets) pick(c *relaySet, tried []*peer.Peer, bytes int) *peer.Peer {
 	least := min(cs.out.up(), float64(bytes)/relayBacklog.Seconds())
 	weight := func(p *peer.Peer) float64 {
 		if route.Uplink(p) < least {
@@ -114,11 +116,11 @@ type ticket struct {
 	narrow bool
 }
 
-func (cs *crews) draw(t task) *crew {
+func (cs *relaySets) draw(t task) *relaySet {
 	wall := cs.window.now()
-	termLeft := crewTerm - time.Duration(wall%micros(crewTerm))*time.Microsecond
-	c := &crew{until: cs.env.Now() + min(termLeft, crewMemory), mostBytes: cs.load.peakBytes * crewGrowth}
-	// With no tick nothing would meet at a crew, so whoever has votes sends them.
+	termLeft := relaySetTerm - time.Duration(wall%micros(relaySetTerm))*time.Microsecond
+	c := &relaySet{until: cs.env.Now() + min(termLeft, relaySetMemory), mostBytes: cs.load.peakBytes * relaySetGrowth}
+	// With no tick nothing would meet at a relay set, so whoever has votes sends them.
 	c.includesSelf = cs.load.tick() == 0
 
 	var tickets []ticket
@@ -132,18 +134,18 @@ func (cs *crews) draw(t task) *crew {
 		}
 	}
 	self := &peer.Peer{ID: cs.self, UpKbit: uint32(cs.out.up() / wire.Kbit)}
-	if t.subtree.Contains(cs.self) && cs.table.Reachable() && cs.load.neighbourLag.Promptness() >= crewPromptness {
+	if t.subtree.Contains(cs.self) && cs.table.Reachable() && cs.load.neighbourLag.Promptness() >= relaySetPromptness {
 		tickets = append(tickets, ticket{Peer: self})
 	}
 	// Each depth has its own lottery, so that one node seldom wins several tasks.
-	seed := wall / micros(crewTerm)
+	seed := wall / micros(relaySetTerm)
 	if !t.lastHop {
 		seed += (1 + uint64(t.subtree.Depth)) << 56
 	}
 	holders := len(tickets)
 	for i, entrant := range tickets {
-		// The last hop's crew must be the same from everywhere. The others are to be on the votes' way.
-		far := !t.lastHop && entrant.RTT-leastRTT > crewRadius
+		// The last hop's relay set must be the same from everywhere. The others are to be on the votes' way.
+		far := !t.lastHop && entrant.RTT-leastRTT > relaySetRadius
 		tickets[i].place = place(entrant.Peer, seed, far)
 		if entrant.Peer == self && cs.window.narrow() || entrant.Peer != self && !cs.interest.holds(entrant.Peer) {
 			tickets[i].narrow = true
@@ -184,14 +186,14 @@ func (cs *crews) draw(t task) *crew {
 		default:
 			c.rest = append(c.rest, entrant.Peer)
 		}
-		lacking -= min(route.Uplink(entrant.Peer)*crewShare, maxBacklogBytes/4/maxTick.Seconds())
+		lacking -= min(route.Uplink(entrant.Peer)*relaySetShare, maxBacklogBytes/4/maxTick.Seconds())
 		least--
 	}
 	return c
 }
 
 // copies returns about how often a task sends each vote.
-func (cs *crews) copies(t task) float64 {
+func (cs *relaySets) copies(t task) float64 {
 	switch {
 	case !t.lastHop:
 		return 1 << route.Digit
@@ -232,12 +234,12 @@ func fastAndNear(p *peer.Peer) float64 {
 const (
 	// A delegate that has passed a spot check is spared the next for checkPause. Less finds one that turns mute sooner, for more sends.
 	checkPause = 1500 * time.Millisecond
-	// One that has failed is left out of crews for benchTerm. Its score stays, since a lost handoff fails a check too.
+	// One that has failed is left out of relay sets for benchTerm. Its score stays, since a lost handoff fails a check too.
 	benchTerm = time.Minute
 )
 
 // spotCheck asks other members of a cell for some votes that its delegate has taken. An ack shows no work,
-// and a mute member of a crew would leave the whole cell to recovery for its term.
+// and a mute member of a relay set would leave the whole cell to recovery for its term.
 type spotCheck struct {
 	cell     route.Cell
 	delegate *peer.Peer
@@ -258,7 +260,7 @@ type spotChecks struct {
 	next  peer.Slot[env.Time] // when a delegate may be checked again
 }
 
-// handed notes that a member of a cell's crew was given votes.
+// handed notes that a member of a cell's relay set was given votes.
 func (cs *spotChecks) handed(cell route.Cell, delegate *peer.Peer, votes []*wire.Vote) {
 	load := cs.relay.load
 	if i := slices.IndexFunc(cs.open, func(c *spotCheck) bool { return c.delegate == delegate }); i >= 0 {
@@ -303,7 +305,7 @@ func (cs *spotChecks) ask(c *spotCheck) {
 	wants := r.window.wantsFor(c.samples, func(vote *wire.Vote) bool { return slices.Contains(c.samples, vote) })
 	var wait time.Duration
 	for range count {
-		witness := pick(cs.env, takers(c.cell.Relays, c.samples), c.asked, r.outbox.carriers.witnessWeight)
+		witness := pick(cs.env, takers(c.cell.Relays, c.samples), c.asked, r.outbox.firstHops.witnessWeight)
 		if witness == nil {
 			break
 		}
@@ -347,7 +349,7 @@ func (cs *spotChecks) returned(vote *wire.Vote, from *peer.Peer) {
 func (cs *spotChecks) failed(c *spotCheck) {
 	cs.end(c, 0)
 	if !c.delegate.Gone {
-		*cs.relay.crews.benched.Of(c.delegate) = cs.env.Now() + benchTerm
+		*cs.relay.relaySets.benched.Of(c.delegate) = cs.env.Now() + benchTerm
 	}
 	cs.env.Count("vote_relays_benched")
 	// Older votes are recovery's by now. So no vote goes round a cell that rejects it for long.

@@ -11,12 +11,12 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// parcel is own votes that went to one carrier together.
-type parcel struct {
-	carrier *peer.Peer
-	votes   []*wire.Vote
-	sent    env.Time
-	again   bool // the votes were sent before, so their spreading need not be this carrier's work
+// ownBatch is own votes that went to one first hop together.
+type ownBatch struct {
+	firstHop *peer.Peer
+	votes    []*wire.Vote
+	sent     env.Time
+	again    bool // the votes were sent before, so their spreading need not be this first hop's work
 	// lastHop says that the receiver is a member, which has nothing to spread.
 	lastHop bool
 
@@ -29,70 +29,70 @@ type parcel struct {
 	postponed bool
 	// echoed says that some have come back in a way that proves nothing. A witness is then likely to have them.
 	echoed bool
-	// gathered says that the carrier may pass it on to a gatherer.
+	// gathered says that the first hop may pass it on to a gatherer.
 	gathered bool
 	// audited says that only a witness can prove that it has spread.
 	audited bool
-	// spread and swallowed are the verdicts on the carrier's work.
+	// spread and swallowed are the verdicts on the first hop's work.
 	spread, swallowed bool
 }
 
-// provenBy reports whether a vote that a peer sends back has spread. The carrier itself proves nothing,
+// provenBy reports whether a vote that a peer sends back has spread. The first hop itself proves nothing,
 // though it may honestly send votes back: the node can be its delegate, or a member of its last hop.
-func (p *parcel) provenBy(from *peer.Peer) bool {
-	return from != p.carrier && (!p.audited || slices.Contains(p.asked, from))
+func (p *ownBatch) provenBy(from *peer.Peer) bool {
+	return from != p.firstHop && (!p.audited || slices.Contains(p.asked, from))
 }
 
-// carrierRecord is when the latest parcels were sent that a carrier did and did not spread, or zero.
-type carrierRecord struct{ spread, swallowed env.Time }
+// firstHopRecord is when the latest batches were sent that a first hop did and did not spread, or zero.
+type firstHopRecord struct{ spread, swallowed env.Time }
 
-// carriers hands the node's own votes to peers that spread them in its place, and checks that they do.
+// firstHops hands the node's own votes to peers that spread them in its place, and checks that they do.
 // An ack does not show that, but the votes' return from any other node does. Where the push does not
 // bring them all back, a few witnesses are asked for samples of the rest.
-type carriers struct {
+type firstHops struct {
 	env       *env.Env
 	outbox    *outbox
 	relay     *relay
-	records   peer.Slot[carrierRecord]
+	records   peer.Slot[firstHopRecord]
 	waryUntil env.Time
-	// trials counts the parcels that each carrier was sent since the node last became wary.
+	// trials counts the batches that each first hop was sent since the node last became wary.
 	trials   map[*peer.Peer]int
 	searches env.Bucket // bytes of the questions to witnesses, while the uplink is scarce
 }
 
-func newCarriers(o *outbox) *carriers {
-	return &carriers{env: o.env, outbox: o, relay: o.relay, trials: map[*peer.Peer]int{}}
+func newFirstHops(o *outbox) *firstHops {
+	return &firstHops{env: o.env, outbox: o, relay: o.relay, trials: map[*peer.Peer]int{}}
 }
 
-// send hands votes to a carrier, and reports whether there is one.
-func (cs *carriers) send(votes []*wire.Vote, again bool) bool {
-	carrier := cs.choose(votes, again)
-	return cs.sendParcel(&parcel{carrier: carrier, votes: votes, sent: cs.env.Now(), again: again})
+// send hands votes to a first hop, and reports whether there is one.
+func (cs *firstHops) send(votes []*wire.Vote, again bool) bool {
+	firstHop := cs.choose(votes, again)
+	return cs.sendOwnBatch(&ownBatch{firstHop: firstHop, votes: votes, sent: cs.env.Now(), again: again})
 }
 
-// sendParcel sends a parcel, and reports whether it has a carrier.
-func (cs *carriers) sendParcel(p *parcel) bool {
+// sendOwnBatch sends a batch, and reports whether it has a first hop.
+func (cs *firstHops) sendOwnBatch(p *ownBatch) bool {
 	votes := p.votes
-	if p.carrier == nil {
+	if p.firstHop == nil {
 		return false
 	}
 	if cs.wary() {
-		cs.trials[p.carrier]++
+		cs.trials[p.firstHop]++
 	} else {
 		clear(cs.trials)
 	}
 	o := cs.outbox
 	for _, vote := range votes {
-		o.votes[vote].parcel = p
+		o.votes[vote].ownBatch = p
 	}
 	cs.env.Add("votes_carried", len(votes))
 	o.hand(p)
 	return true
 }
 
-// hand sends a parcel to its carrier. A second try takes its turn in the outbox.
-func (o *outbox) hand(p *parcel) {
-	slack := carrierSlack
+// hand sends a batch to its first hop. A second try takes its turn in the outbox.
+func (o *outbox) hand(p *ownBatch) {
+	slack := firstHopSlack
 	if p.gathered { // the uplink has room for a needless second try
 		slack = ackSlack
 	}
@@ -104,40 +104,40 @@ func (o *outbox) hand(p *parcel) {
 		depth = ident.MaxDepth
 	}
 	for _, votes := range pack(p.votes) {
-		o.relay.handoffs.start(p.carrier, &job{
+		o.relay.handoffs.start(p.firstHop, &job{
 			message: wire.VoteHandoff{Depth: depth, Gather: p.gathered, Votes: votes}, delay: slack,
-			own: &ownJob{outbox: o, votes: votes, parcel: p},
+			own: &ownJob{outbox: o, votes: votes, ownBatch: p},
 		})
 	}
 }
 
-// choose draws a carrier, or returns nil if the votes are better handed to the members.
+// choose draws a first hop, or returns nil if the votes are better handed to the members.
 // A relay that is silent or lossy is chosen only if all peers are.
-func (cs *carriers) choose(votes []*wire.Vote, again bool) *peer.Peer {
-	last := cs.outbox.votes[votes[0]].parcel // in which they failed to get out, or nil
+func (cs *firstHops) choose(votes []*wire.Vote, again bool) *peer.Peer {
+	last := cs.outbox.votes[votes[0]].ownBatch // in which they failed to get out, or nil
 	relays := takers(cs.relay.router.Cell(ident.Subtree{}).Relays, votes)
 	if slices.ContainsFunc(cs.outbox.members(), cs.outbox.fit) {
 		relays = slices.DeleteFunc(relays, func(p *peer.Peer) bool { return !cs.outbox.fit(p) })
 	}
-	// On a congested uplink the miss was hardly the carrier's fault, and few others may have been seen to work.
+	// On a congested uplink the miss was hardly the first hop's fault, and few others may have been seen to work.
 	var tried []*peer.Peer
 	if last != nil && !cs.outbox.goodput.congested() {
-		tried = []*peer.Peer{last.carrier}
+		tried = []*peer.Peer{last.firstHop}
 	}
 	rate := cs.outbox.rate()
 	weight := func(p *peer.Peer) float64 {
 		return fastAndNear(p) * cs.relay.interest.weight(p) * cs.trust(p, again) * cs.outbox.nearness(p, rate)
 	}
-	carrier := pick(cs.env, relays, tried, weight)
-	if carrier == nil { // one that has just swallowed a parcel is the last resort, however fast it is
+	firstHop := pick(cs.env, relays, tried, weight)
+	if firstHop == nil { // one that has just swallowed a batch is the last resort, however fast it is
 		return pick(cs.env, relays, tried, fastAndNear)
 	}
-	return carrier
+	return firstHop
 }
 
-// trust favours the carriers that have just been seen to work, since each parcel that is swallowed costs the uplink a second copy.
+// trust favours the first hops that have just been seen to work, since each batch that is swallowed costs the uplink a second copy.
 // A verdict takes over a second, so a wary node tries the others side by side: one after another, a few would use up the window.
-func (cs *carriers) trust(p *peer.Peer, again bool) float64 {
+func (cs *firstHops) trust(p *peer.Peer, again bool) float64 {
 	now, record := cs.env.Now(), cs.records.Get(p)
 	proven := record.spread > max(now-provenFor, 0)
 	switch {
@@ -156,32 +156,32 @@ func (cs *carriers) trust(p *peer.Peer, again bool) float64 {
 	return 1
 }
 
-// wary reports whether a parcel has just been swallowed.
-func (cs *carriers) wary() bool { return cs.env.Now() < cs.waryUntil }
+// wary reports whether a batch has just been swallowed.
+func (cs *firstHops) wary() bool { return cs.env.Now() < cs.waryUntil }
 
-// writtenOff reports whether a parcel counts as swallowed without a search of its own. That is so on a congested uplink,
-// which has too few searches for all, if its carrier shows no sign of work since it swallowed another.
-func (cs *carriers) writtenOff(p *parcel) bool {
-	return cs.outbox.goodput.congested() && cs.swallows(p.carrier) && !p.echoed && p.sent > cs.records.Get(p.carrier).spread
+// writtenOff reports whether a batch counts as swallowed without a search of its own. That is so on a congested uplink,
+// which has too few searches for all, if its first hop shows no sign of work since it swallowed another.
+func (cs *firstHops) writtenOff(p *ownBatch) bool {
+	return cs.outbox.goodput.congested() && cs.swallows(p.firstHop) && !p.echoed && p.sent > cs.records.Get(p.firstHop).spread
 }
 
-// atWork reports whether a parcel's carrier has spread some of it, or another parcel of about its time.
-func (cs *carriers) atWork(p *parcel, missing []*wire.Vote) bool {
-	return len(missing) < len(p.votes) || cs.records.Get(p.carrier).spread > max(p.sent-Window, 0)
+// atWork reports whether a batch's first hop has spread some of it, or another batch of about its time.
+func (cs *firstHops) atWork(p *ownBatch, missing []*wire.Vote) bool {
+	return len(missing) < len(p.votes) || cs.records.Get(p.firstHop).spread > max(p.sent-Window, 0)
 }
 
-// mute reports whether a parcel went to a gatherer that has shown no sign of work since. One verdict then stands for all its parcels.
-func (cs *carriers) mute(p *parcel) bool {
-	return p.gathered && !p.echoed && cs.records.Get(p.carrier).spread < p.sent
+// mute reports whether a batch went to a gatherer that has shown no sign of work since. One verdict then stands for all its batches.
+func (cs *firstHops) mute(p *ownBatch) bool {
+	return p.gathered && !p.echoed && cs.records.Get(p.firstHop).spread < p.sent
 }
 
-func (cs *carriers) swallows(p *peer.Peer) bool {
+func (cs *firstHops) swallows(p *peer.Peer) bool {
 	record := cs.records.Get(p)
 	return record.swallowed > record.spread
 }
 
-// await gives the push its time to bring back a parcel that the carrier has acked.
-func (cs *carriers) await(p *parcel) {
+// await gives the push its time to bring back a batch that the first hop has acked.
+func (cs *firstHops) await(p *ownBatch) {
 	if p.timer != nil {
 		return
 	}
@@ -193,14 +193,14 @@ func (cs *carriers) await(p *parcel) {
 	p.timer = cs.env.After(wait, func() { cs.check(p) })
 }
 
-// check looks for a parcel's votes at other nodes, and in the end has them sent again.
-func (cs *carriers) check(p *parcel) {
-	missing := cs.outbox.left(p.votes, withCarrier, p)
+// check looks for a batch's votes at other nodes, and in the end has them sent again.
+func (cs *firstHops) check(p *ownBatch) {
+	missing := cs.outbox.left(p.votes, withFirstHop, p)
 	switch {
 	case len(missing) == 0:
 		cs.succeeded(p)
 		return
-	case cs.relay.load.shedding(): // votes that are shed do not come back, and that is not the carrier's fault
+	case cs.relay.load.shedding(): // votes that are shed do not come back, and that is not the first hop's fault
 		for _, vote := range missing {
 			cs.outbox.giveUp(vote)
 		}
@@ -213,7 +213,7 @@ func (cs *carriers) check(p *parcel) {
 		!cs.maySearch(p):
 		ask := !p.postponed && cs.relay.window.narrow() && cs.maySearch(p)
 		if cs.postpone(p, missing); ask { // no tally would show it that they have spread, so it asks once, and blames nobody
-			p.asked, p.samples = []*peer.Peer{p.carrier}, sample(cs.env, missing)
+			p.asked, p.samples = []*peer.Peer{p.firstHop}, sample(cs.env, missing)
 			cs.askWitnesses(p)
 		}
 		return
@@ -221,11 +221,11 @@ func (cs *carriers) check(p *parcel) {
 		cs.failed(p, missing)
 		return
 	case p.rounds == 0:
-		p.asked = []*peer.Peer{p.carrier}
+		p.asked = []*peer.Peer{p.firstHop}
 		p.samples = sample(cs.env, missing)
 	}
 	cs.askWitnesses(p)
-	if len(p.asked) == 1 && p.carrier.Usable(cs.env.Now()) { // no live peer but the carrier can be a witness
+	if len(p.asked) == 1 && p.firstHop.Usable(cs.env.Now()) { // no live peer but the first hop can be a witness
 		cs.succeeded(p)
 		return
 	}
@@ -233,9 +233,9 @@ func (cs *carriers) check(p *parcel) {
 	p.timer.Reset(witnessWait + cs.outbox.flights.delay() + 2*cs.relay.load.neighbourLag.SchedDelay())
 }
 
-// maySearch reports whether the uplink has room to look for a parcel's votes. While it is swamped, it is
+// maySearch reports whether the uplink has room to look for a batch's votes. While it is swamped, it is
 // needed for votes that nobody has, and would lose the questions. The searches that were put off must not then all start at once.
-func (cs *carriers) maySearch(p *parcel) bool {
+func (cs *firstHops) maySearch(p *ownBatch) bool {
 	o := cs.outbox
 	if o.goodput.swamped() {
 		return false
@@ -248,8 +248,8 @@ func (cs *carriers) maySearch(p *parcel) bool {
 	return cs.searches.Take(cs.env.Now(), searchBytes, rate, rate*witnessWait.Seconds())
 }
 
-// postpone puts off the search for a parcel's votes, which then begins anew. It ends with their window.
-func (cs *carriers) postpone(p *parcel, missing []*wire.Vote) {
+// postpone puts off the search for a batch's votes, which then begins anew. It ends with their window.
+func (cs *firstHops) postpone(p *ownBatch, missing []*wire.Vote) {
 	if !timely(missing[len(missing)-1], cs.relay.window.now(), 0) {
 		for _, vote := range missing {
 			cs.outbox.giveUp(vote)
@@ -263,10 +263,10 @@ func (cs *carriers) postpone(p *parcel, missing []*wire.Vote) {
 	p.timer.Reset(witnessWait)
 }
 
-// patience returns how many rounds of witnesses a parcel gets. If its carrier has spread a later one, it
+// patience returns how many rounds of witnesses a batch gets. If its first hop has spread a later one, it
 // is more likely the relays below it that are slow.
-func (cs *carriers) patience(p *parcel) int {
-	if cs.records.Get(p.carrier).spread > p.sent {
+func (cs *firstHops) patience(p *ownBatch) int {
+	if cs.records.Get(p.firstHop).spread > p.sent {
 		return 2 * witnessRounds
 	}
 	if cs.mute(p) {
@@ -275,8 +275,8 @@ func (cs *carriers) patience(p *parcel) int {
 	return witnessRounds
 }
 
-// askWitnesses asks further contacts for the parcel's samples.
-func (cs *carriers) askWitnesses(p *parcel) {
+// askWitnesses asks further contacts for the batch's samples.
+func (cs *firstHops) askWitnesses(p *ownBatch) {
 	wants := cs.relay.window.wantsFor(p.samples, func(vote *wire.Vote) bool { return slices.Contains(p.samples, vote) })
 	count := witnesses
 	if p.echoed && p.rounds == 0 {
@@ -284,7 +284,7 @@ func (cs *carriers) askWitnesses(p *parcel) {
 	}
 	var among ident.Subtree
 	if p.audited && p.echoed { // the question is whether the votes have gone beyond the node's own part of the network
-		among = cs.relay.crews.self.Bucket(0)
+		among = cs.relay.relaySets.self.Bucket(0)
 	}
 	for range count {
 		witness := pick(cs.env, takers(cs.relay.table.Within(among), p.samples), p.asked, cs.witnessWeight)
@@ -297,7 +297,7 @@ func (cs *carriers) askWitnesses(p *parcel) {
 }
 
 // witnessWeight leaves out a peer that goes without votes whatever their relay does, and so is no witness against it.
-func (cs *carriers) witnessWeight(p *peer.Peer) float64 {
+func (cs *firstHops) witnessWeight(p *peer.Peer) float64 {
 	o := cs.outbox
 	lossy := o.paths.lossy(p) && !o.goodput.congested() // on a congested uplink every path is
 	if lossy || !cs.relay.interest.holds(p) || !cs.relay.downlinks.keepsUp(p) || o.paths.declines(p) {
@@ -306,8 +306,8 @@ func (cs *carriers) witnessWeight(p *peer.Peer) float64 {
 	return pollWeight(p)
 }
 
-// seen notes that a vote of a parcel has come back from another node than its carrier.
-func (cs *carriers) seen(p *parcel, vote *wire.Vote) {
+// seen notes that a vote of a batch has come back from another node than its first hop.
+func (cs *firstHops) seen(p *ownBatch, vote *wire.Vote) {
 	i := slices.Index(p.samples, vote)
 	if i < 0 {
 		return
@@ -318,32 +318,32 @@ func (cs *carriers) seen(p *parcel, vote *wire.Vote) {
 	}
 }
 
-func (cs *carriers) succeeded(p *parcel) {
+func (cs *firstHops) succeeded(p *ownBatch) {
 	p.spread = true
 	p.timer.Stop()
-	for _, vote := range cs.outbox.left(p.votes, withCarrier, p) {
+	for _, vote := range cs.outbox.left(p.votes, withFirstHop, p) {
 		cs.outbox.release(vote)
 	}
-	// A second try may have been spread by an earlier carrier, so it counts only if this one was seen at work.
-	if !p.carrier.Gone && (!p.again || p.echoed) {
-		record := cs.records.Of(p.carrier)
+	// A second try may have been spread by an earlier first hop, so it counts only if this one was seen at work.
+	if !p.firstHop.Gone && (!p.again || p.echoed) {
+		record := cs.records.Of(p.firstHop)
 		record.spread = max(record.spread, p.sent)
 	}
 }
 
-func (cs *carriers) failed(p *parcel, missing []*wire.Vote) {
+func (cs *firstHops) failed(p *ownBatch, missing []*wire.Vote) {
 	p.swallowed, cs.waryUntil = true, cs.env.Now()+waryFor
 	if cs.mute(p) {
-		missing = cs.outbox.writeOff(p.carrier)
+		missing = cs.outbox.writeOff(p.firstHop)
 	}
 	cs.outbox.retry(missing)
 	// While the uplink is congested, it may be the questions that were lost.
 	now := cs.env.Now()
-	if !cs.outbox.goodput.congested() && p.carrier.Score(now) >= crewScore {
-		p.carrier.Blame(now)
+	if !cs.outbox.goodput.congested() && p.firstHop.Score(now) >= relaySetScore {
+		p.firstHop.Blame(now)
 	}
-	if !p.carrier.Gone {
-		record := cs.records.Of(p.carrier)
+	if !p.firstHop.Gone {
+		record := cs.records.Of(p.firstHop)
 		record.swallowed = max(record.swallowed, p.sent)
 	}
 }
@@ -355,8 +355,8 @@ type repairs struct {
 	env    *env.Env
 	relay  *relay
 	budget env.Bucket
-	// carrier took the latest repair.
-	carrier *peer.Peer
+	// firstHop took the latest repair.
+	firstHop *peer.Peer
 	// alertUntil is how long more votes are likely to need one.
 	alertUntil env.Time
 	// answeredAt is when each peer last ended an answer to a want.
@@ -465,7 +465,7 @@ func (r *repairs) lacked(by *peer.Peer, votes []*wire.Vote) {
 	r.handTo(by, slices.DeleteFunc(slices.Clone(votes), func(vote *wire.Vote) bool { return !timely(vote, now, grace) }))
 }
 
-// handTo has a peer that lacks repaired votes bring them to its cell, once for each cell. A carrier may pick a mute relay there again.
+// handTo has a peer that lacks repaired votes bring them to its cell, once for each cell. A first hop may pick a mute relay there again.
 // It waits for the last repair, since a cell that has been served no longer shows that another is needed.
 func (r *repairs) handTo(p *peer.Peer, votes []*wire.Vote) {
 	cells := r.relay.router.Step(0).Cells
@@ -484,19 +484,19 @@ func (r *repairs) handTo(p *peer.Peer, votes []*wire.Vote) {
 	}
 }
 
-// push hands votes to a carrier, as far as the uplink has room. The gatherers and the last such carrier may be what failed.
+// push hands votes to a first hop, as far as the uplink has room. The gatherers and the last such first hop may be what failed.
 func (r *repairs) push(votes []*wire.Vote) {
-	avoided := append(slices.Clone(r.relay.crews.gatherers().others), r.carrier)
+	avoided := append(slices.Clone(r.relay.relaySets.gatherers().others), r.firstHop)
 	choose := func(tried []*peer.Peer) *peer.Peer {
 		return pick(r.env, r.relay.router.Cell(ident.Subtree{}).Relays, slices.Concat(tried, avoided), pollWeight)
 	}
-	r.carrier = choose(nil)
+	r.firstHop = choose(nil)
 	r.alertUntil = r.env.Now() + Window/2
 	for _, votes := range pack(votes) {
 		if !r.relay.out.spendWhole(&r.budget, replayShare, wireSize(votes)) {
 			return
 		}
 		r.env.Add("votes_repaired", len(votes))
-		r.relay.handoffs.start(r.carrier, &job{message: wire.VoteHandoff{Votes: votes}, delay: ackSlack, choose: choose})
+		r.relay.handoffs.start(r.firstHop, &job{message: wire.VoteHandoff{Votes: votes}, delay: ackSlack, choose: choose})
 	}
 }

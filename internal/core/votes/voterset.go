@@ -12,8 +12,8 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// roll is the list of voters, with what each has used of its rate limit.
-type roll struct {
+// voterSet is the list of voters, with what each has used of its rate limit.
+type voterSet struct {
 	domain []byte
 	limit  float64     // votes a second for each
 	keys   []ident.Key // sorted
@@ -30,13 +30,13 @@ type roll struct {
 	}
 }
 
-func newRoll(n *network.Network) *roll {
-	r := &roll{domain: wire.VoteDomain(n.Name)}
+func newVoterSet(n *network.Network) *voterSet {
+	r := &voterSet{domain: wire.VoteDomain(n.Name)}
 	r.set(n)
 	return r
 }
 
-func (r *roll) set(n *network.Network) {
+func (r *voterSet) set(n *network.Network) {
 	if r.limit = n.Limits.VotesPerSecond; !slices.Equal(n.Voters, r.keys) {
 		r.keys, r.spent = n.Voters, make([]env.Bucket, len(n.Voters))
 		r.places = newDirectory(len(r.keys), len(r.keys), func(i int) uint32 { return tagOf(&r.keys[i]) })
@@ -45,7 +45,7 @@ func (r *roll) set(n *network.Network) {
 }
 
 // find returns the likeliest voter whose key begins as this one does, in the part that is sent.
-func (r *roll) find(key *ident.Key) (index int, ok bool) {
+func (r *voterSet) find(key *ident.Key) (index int, ok bool) {
 	if index, ok = r.signers[prefixOf(key)]; ok {
 		return index, true
 	}
@@ -53,14 +53,14 @@ func (r *roll) find(key *ident.Key) (index int, ok bool) {
 }
 
 // signed has find prefer a key to its lookalikes.
-func (r *roll) signed(key *ident.Key) {
+func (r *voterSet) signed(key *ident.Key) {
 	if index, ok := r.place(key, 0); ok && len(r.lookalikes(key)) > 0 {
 		r.signers[prefixOf(key)] = index
 	}
 }
 
 // lookalikes returns the other voters with a key's prefix.
-func (r *roll) lookalikes(key *ident.Key) (others []ident.Key) {
+func (r *voterSet) lookalikes(key *ident.Key) (others []ident.Key) {
 	for i, _ := r.first(key); i < len(r.keys) && prefixOf(&r.keys[i]) == prefixOf(key); i++ {
 		if r.keys[i] != *key {
 			others = append(others, r.keys[i])
@@ -70,7 +70,7 @@ func (r *roll) lookalikes(key *ident.Key) (others []ident.Key) {
 }
 
 // first returns the first voter with a key's prefix.
-func (r *roll) first(key *ident.Key) (index int, ok bool) {
+func (r *voterSet) first(key *ident.Key) (index int, ok bool) {
 	wanted := prefixOf(key)
 	first, end := r.places.around(tagOf(key), len(r.keys))
 	index = first + sort.Search(end-first, func(i int) bool {
@@ -81,7 +81,7 @@ func (r *roll) first(key *ident.Key) (index int, ok bool) {
 }
 
 // prefetch reads what find will read for some votes. No branch depends on it, so the cache misses overlap.
-func (r *roll) prefetch(votes []*wire.Vote) {
+func (r *voterSet) prefetch(votes []*wire.Vote) {
 	for _, vote := range votes {
 		if first, _ := r.places.around(tagOf(&vote.Voter), len(r.keys)); first < len(r.keys) {
 			r.prefetched.key = r.keys[first][0]
@@ -90,7 +90,7 @@ func (r *roll) prefetch(votes []*wire.Vote) {
 }
 
 // prefetchLimits is prefetch for charge.
-func (r *roll) prefetchLimits(entries []entry) {
+func (r *voterSet) prefetchLimits(entries []entry) {
 	for i := range entries {
 		if voter := int(entries[i].voter); voter < len(r.keys) {
 			r.prefetched.key = r.keys[voter][0]
@@ -100,7 +100,7 @@ func (r *roll) prefetchLimits(entries []entry) {
 }
 
 // lists reports whether some voter has a tag.
-func (r *roll) lists(tag uint32) bool {
+func (r *voterSet) lists(tag uint32) bool {
 	first, end := r.places.around(tag, len(r.keys))
 	index := first + sort.Search(end-first, func(i int) bool { return tagOf(&r.keys[first+i]) >= tag })
 	return index < len(r.keys) && tagOf(&r.keys[index]) == tag
@@ -117,7 +117,7 @@ func prefixOf(key *ident.Key) prefix {
 }
 
 // place returns where a whole key is in the list. It looks at an earlier place first.
-func (r *roll) place(key *ident.Key, was int) (index int, ok bool) {
+func (r *voterSet) place(key *ident.Key, was int) (index int, ok bool) {
 	if was < len(r.keys) && r.keys[was] == *key {
 		return was, true
 	}
@@ -196,7 +196,7 @@ func (u *unlisted) came(vote *wire.Vote) {
 }
 
 // tags returns the voters to leave out. None has the tag of a listed voter, so a forgery cannot keep a vote from the node.
-func (u *unlisted) tags(r *roll) (tags []uint32) {
+func (u *unlisted) tags(r *voterSet) (tags []uint32) {
 	u.voters = slices.DeleteFunc(u.voters, func(s sighting) bool { return u.env.Now()-s.at > Window || r.lists(s.tag) })
 	for _, s := range u.voters {
 		tags = append(tags, s.tag)

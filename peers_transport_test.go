@@ -1,6 +1,7 @@
 package larkcast_test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/netip"
@@ -186,6 +187,47 @@ func TestAValidatorThatIsBackOnUDPStaysHidden(t *testing.T) {
 		time.Sleep(time.Minute)
 		if s := statusOf(t, validator); s.Drops["not_sentry"] > 0 || s.Peers.Reach != "unknown" {
 			t.Errorf("strangers have sent the validator %d datagrams, and its reach is %s", s.Drops["not_sentry"], s.Peers.Reach)
+		}
+	})
+}
+
+func TestANodeWhoseJudgeIsAwayStaysOnUDP(t *testing.T) {
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := autoNet(t, 5)
+		judging := net.Members[4]
+		judging.Config.Judges.Blocks = func(context.Context, []larkcast.Block) ([]larkcast.Verdict, error) { return nil, errors.New("away") }
+		net.StartAll()
+		for range 60 {
+			net.Members[0].MustPublish(nodetest.Random(100))
+			time.Sleep(time.Second)
+		}
+		if s := statusOf(t, judging); s.Events["tcp_trials"] > 0 {
+			t.Errorf("it has tried TCP, and is on %s", s.Transport)
+		}
+	})
+}
+
+// Its caller keeps it from being deserted while the peers that it has called are away.
+func TestANodeGoesBackOnlyOnceUDPHasAnswered(t *testing.T) {
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := autoNet(t, 5)
+		office := net.Members[3]
+		net.Members[4].Config.Transport, net.Members[4].Config.Bootstrap = larkcast.TransportTCP, []string{office.Config.Listen}
+		net.StartAll()
+		cutOff(office, true)
+		awaitTransport(t, office, larkcast.TransportTCP, 40*time.Second)
+		for range 3 {
+			for _, m := range net.Members[:3] {
+				nodetest.Must(t, m.Close())
+			}
+			time.Sleep(3 * time.Second)
+			for _, m := range net.Members[:3] {
+				m.Start()
+			}
+			time.Sleep(30 * time.Second)
+		}
+		if s := statusOf(t, office); s.Events["moves_to_udp"] > 0 {
+			t.Errorf("it has %v", s.Events)
 		}
 	})
 }

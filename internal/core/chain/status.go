@@ -88,14 +88,17 @@ func (c *Chain) Status() Status {
 }
 
 // Arrears returns how many blocks the node lacks, if most peers have long held some of them and it could save them. Else it is 0.
+// A producer's blocks do not count while the application defers one, since no link would bring them sooner.
 func (c *Chain) Arrears() (blocks uint64) {
 	lags := func(found catchup.Lag) bool { return !found.Greedy }
+	deferred := func(w *catchup.Want) bool { return w.Owed() && w.Deferred && c.node.Now()-w.Noted >= log.LateAfter }
 	if c.catchup.Tracker.Why() == CannotSave || !slices.ContainsFunc(c.catchup.Pursuer.CurrentLags(), lags) {
 		return 0
 	}
 	for _, l := range c.heads.Claimed() {
-		lacked, _ := c.backlog(l)
-		blocks += lacked
+		if lacked, _ := c.backlog(l); !slices.ContainsFunc(c.catchup.Wants.Of(l), deferred) {
+			blocks += lacked
+		}
 	}
 	return blocks
 }

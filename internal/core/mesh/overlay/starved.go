@@ -18,23 +18,26 @@ const (
 	busyLag = 100 * time.Millisecond
 	// freeRelapses is how often in a row a node goes back to UDP as soon as that answers.
 	freeRelapses = 2
+	// A trouble that ends by itself during a trial looks like TCP's doing. So a first trial lasts only firstTrial.
+	firstTrial = 3 * starvedAfter
 )
 
-// preferBackoff is how long TCP is preferred if it helps, and how long it is not tried again if it does not.
+// preferBackoff is how long TCP is preferred if it helps again, and how long it is not tried again if it does not.
 // Each return to a policed link makes the blocks of about half a minute late.
 var preferBackoff = env.Backoff{First: 10 * time.Minute, Last: 4 * time.Hour}
 
 // starvation is what a node knows of whether its transport lets it keep up.
 type starvation struct {
 	// arrears returns how many blocks the node lacks, or 0 unless most peers have long held some of them.
-	arrears  func() uint64
-	lookAt   env.Time
-	had      uint64 // the arrears at since
-	since    env.Time
-	prefer   bool // TCP, although UDP answers
-	hold     time.Duration
-	holdEnds env.Time
-	relapses env.Bucket
+	arrears func() uint64
+	lookAt  env.Time
+	had     uint64 // the arrears at since
+	since   env.Time
+	prefer  bool // TCP, although UDP answers
+	// hold is how long the last preference lasted, or 0 if it did not help. pause is the wait after the last that did not.
+	hold, pause time.Duration
+	holdEnds    env.Time // or the pause
+	relapses    env.Bucket
 }
 
 // WatchArrears gives the overlay its measure of how far the node is behind: see starvation.
@@ -55,30 +58,43 @@ func (s *starvation) starves(e *env.Env) bool {
 
 // revisePreference runs in each tick.
 func (o *Overlay) revisePreference() {
-	s, now := &o.starvation, o.env.Now()
-	starves := s.starves(o.env) && !o.live.cutOff
-	switch {
-	case s.prefer && (starves || now >= s.holdEnds):
-		s.prefer, s.had = false, 0
-	case starves && !o.reach.onTCP && now >= s.holdEnds:
-		o.preferTCP()
-	}
-	if s.prefer {
+	s := &o.starvation
+	if s.revise(o.env, s.starves(o.env) && !o.live.cutOff, o.reach.onTCP); s.prefer {
 		o.redial(redials, o.transport.sessions.DialTCP, func(c *contact) bool { return !c.TCP })
 	}
 }
 
-func (o *Overlay) preferTCP() {
-	s := &o.starvation
-	o.env.Count("tcp_trials")
-	s.prefer, s.had, s.hold = true, 0, preferBackoff.Next(s.hold)
-	s.holdEnds = o.env.Now() + s.hold
+// revise begins or ends the preference.
+func (s *starvation) revise(e *env.Env, starves, onTCP bool) {
+	switch now := e.Now(); {
+	case s.prefer && starves:
+		s.prefer, s.had, s.hold, s.pause = false, 0, 0, preferBackoff.Next(s.pause)
+		s.holdEnds = now + s.pause
+	case s.prefer && now >= s.holdEnds:
+		s.prefer, s.had, s.pause = false, 0, 0
+	case !s.prefer && starves && !onTCP && now >= s.holdEnds:
+		s.preferTCP(e, false)
+	}
+}
+
+// preferTCP begins a preference. It is long only if UDP has failed before, or fails soon after TCP has helped.
+func (s *starvation) preferTCP(e *env.Env, failedBefore bool) {
+	e.Count("tcp_trials")
+	if e.Now() >= s.holdEnds+preferBackoff.First {
+		s.hold = 0
+	}
+	if s.hold == 0 && !failedBefore {
+		s.hold = firstTrial
+	} else {
+		s.hold = preferBackoff.Next(s.hold)
+	}
+	s.prefer, s.had, s.holdEnds = true, 0, e.Now()+s.hold
 }
 
 // onLeftUDP has a node stay on TCP whose UDP fails again and again, as behind a guard against floods.
 func (o *Overlay) onLeftUDP() {
 	if s := &o.starvation; !s.prefer && !s.relapses.Take(o.env.Now(), 1, 1/preferBackoff.First.Seconds(), freeRelapses) {
-		o.preferTCP()
+		s.preferTCP(o.env, true)
 	}
 	if o.LeftUDP != nil {
 		o.LeftUDP()

@@ -121,7 +121,7 @@ paths:
         content: { application/octet-stream: { schema: { type: string, format: binary, maxLength: 262144 } } }
       responses:
         "200":
-          description: The answer, with a Content-Length or in chunks, within a minute plus the time that the caller takes to read it. A caller over HTTP takes up to 16 MiB.
+          description: The answer, with a Content-Length or in chunks, within a minute plus the time that the caller takes to read it. A caller over HTTP takes up to 32 MiB.
           content: { application/octet-stream: { schema: { type: string, format: binary } } }
         "429": &busy { description: The caller gets peer_busy. }
         "503": *busy

@@ -10,8 +10,8 @@ import (
 	"github.com/larkcast/larkcast"
 )
 
-// The most bytes in a request to a peer's service, and in its answer.
-const MaxPeerRequest, MaxPeerAnswer = 256 << 10, 16 << 20
+// The most bytes in a request to a peer's service, and in its answer, which may be an archive's block.
+const MaxPeerRequest, MaxPeerAnswer = 256 << 10, larkcast.MaxBlockSize
 
 var errPeerTimeout = errors.New("the peer has not answered in time")
 

@@ -35,6 +35,7 @@ func TestARequestToAPeerGetsItsWholeAnswerOrAnError(t *testing.T) {
 			c.Abort(nil)
 		})
 		offer(t, peer, "endless", func(c larkcast.PeerConn) { _, _ = c.Write(make([]byte, httpapi.MaxPeerAnswer+1)) })
+		offer(t, peer, "widest", func(c larkcast.PeerConn) { _, _ = c.Write(make([]byte, larkcast.MaxBlockSize)) })
 		_, err := peer.Listen("mute")
 		must(t, err)
 		nodetest.Until(t, "the provider is found", func() bool {
@@ -43,6 +44,7 @@ func TestARequestToAPeerGetsItsWholeAnswerOrAnError(t *testing.T) {
 		equal(t, c.json("GET /v1/services/other/providers", "", 200), object{"providers": []string{}})
 
 		post := "POST /v1/peers/" + peer.Key().String() + "/services/"
+		equal(t, len(c.call(post+"widest", "", 200)), larkcast.MaxBlockSize)
 		longest := string(nodetest.Random(httpapi.MaxPeerRequest))
 		for _, body := range []string{"", longest} {
 			if got := c.call(post+"echo", body, 200); string(got) != body {

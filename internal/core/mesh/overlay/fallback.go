@@ -14,6 +14,7 @@ import (
 // Invariants:
 //   - With wire.Auto every dial tries UDP, so a peer that only UDP reaches is never lost to TCP.
 //   - A node is on TCP only once UDP has failed where TCP works. One lost Hello does not cost it its place as a relay.
+//   - Only an answer by UDP leads back, not the silence of the peers on TCP.
 
 const (
 	// udpGrace is how long UDP is tried alone at an address. A node that has been without peers for aloneGrace grants none.
@@ -36,6 +37,7 @@ type fallback struct {
 	byTCP, byUDP  int
 	aloneSince    env.Time // or env.Never
 	outvotedSince env.Time // since when most peers that have UDP answer only by TCP, or env.Never
+	leftAt        env.Time // when the node last moved to TCP
 	udpFailed     bool     // a try of UDP has been in vain
 	trying        int      // the tries that are under way
 	pause         time.Duration
@@ -62,7 +64,7 @@ func (o *Overlay) chooseTransports(addr netip.AddrPort, silent time.Duration) se
 	}
 	f, c := &o.fallback, o.roster.byAddr[addr]
 	atOnce := f.byTCP > f.byUDP || o.env.Now()-aloneGrace >= f.aloneSince || c != nil && c.TCP
-	needed := f.byTCP > 0 || f.aloneSince != env.Never || o.dialer.isBootstrap(addr) || o.isTrustedAt(addr)
+	needed := f.byTCP > 0 || o.reach.onTCP || f.aloneSince != env.Never || o.dialer.isBootstrap(addr) || o.isTrustedAt(addr)
 	return session.Transports{UDP: true, TCP: atOnce || needed && silent >= udpGrace}
 }
 
@@ -88,7 +90,7 @@ func (o *Overlay) reviseTransport() {
 			if f.byTCP++; c.dialable() {
 				open++
 			}
-		case !c.TCP:
+		case !c.TCP && (!o.reach.onTCP || c.Heard > f.leftAt):
 			f.byUDP++
 		}
 	}
@@ -101,7 +103,7 @@ func (o *Overlay) reviseTransport() {
 	case f.byTCP > 0:
 		o.redial(redials, o.transport.sessions.Dial, suspect)
 		o.tryUDP()
-	case f.aloneSince != env.Never:
+	case f.aloneSince != env.Never || o.reach.onTCP && f.byUDP == 0:
 		o.redial(hopefulRedials, o.transport.sessions.Dial, suspect)
 	default:
 		f.udpFailed, f.pause = false, 0
@@ -113,6 +115,7 @@ func (o *Overlay) reviseTransport() {
 	onTCP := f.udpFailed && lacksUDP || o.starvation.prefer && f.byTCP > 0
 	if f.byTCP+f.byUDP > 0 && onTCP != o.reach.onTCP { // an outage says nothing of either
 		if o.reach.setOnTCP(onTCP); onTCP {
+			f.leftAt = now
 			o.onLeftUDP()
 		}
 	}

@@ -18,11 +18,12 @@ const (
 	busyLag = 100 * time.Millisecond
 	// freeRelapses is how often in a row a node goes back to UDP as soon as that answers.
 	freeRelapses = 2
-	// A trouble that ends by itself during a trial looks like TCP's doing. So a first trial lasts only firstTrial.
+	// A trouble that ends by itself during a trial looks like TCP's doing. So a first trial lasts only firstTrial, unless the node
+	// gains within arrearsEvery.
 	firstTrial = 3 * starvedAfter
 )
 
-// preferBackoff is how long TCP is preferred if it helps again, and how long it is not tried again if it does not.
+// preferBackoff is how long TCP is preferred if it helps, and how long it is not tried again if it does not.
 // Each return to a policed link makes the blocks of about half a minute late.
 var preferBackoff = env.Backoff{First: 10 * time.Minute, Last: 4 * time.Hour}
 
@@ -37,6 +38,8 @@ type starvation struct {
 	// hold is how long the last preference lasted, or 0 if it did not help. pause is the wait after the last that did not.
 	hold, pause time.Duration
 	holdEnds    env.Time // or the pause
+	began       env.Time // the last preference
+	lacked      uint64   // the arrears then
 	relapses    env.Bucket
 }
 
@@ -70,6 +73,8 @@ func (s *starvation) revise(e *env.Env, starves, onTCP bool) {
 	case s.prefer && starves:
 		s.prefer, s.had, s.hold, s.pause = false, 0, 0, preferBackoff.Next(s.pause)
 		s.holdEnds = now + s.pause
+	case s.prefer && s.hold == firstTrial && now <= s.began+arrearsEvery && s.arrears() < s.lacked:
+		s.hold, s.holdEnds = preferBackoff.First, s.began+preferBackoff.First
 	case s.prefer && now >= s.holdEnds:
 		s.prefer, s.had, s.pause = false, 0, 0
 	case !s.prefer && starves && !onTCP && now >= s.holdEnds:
@@ -77,18 +82,18 @@ func (s *starvation) revise(e *env.Env, starves, onTCP bool) {
 	}
 }
 
-// preferTCP begins a preference. It is long only if UDP has failed before, or fails soon after TCP has helped.
+// preferTCP begins a preference. It is long from the start if UDP has failed before, or fails soon after TCP has helped.
 func (s *starvation) preferTCP(e *env.Env, failedBefore bool) {
 	e.Count("tcp_trials")
 	if e.Now() >= s.holdEnds+preferBackoff.First {
 		s.hold = 0
 	}
 	if s.hold == 0 && !failedBefore {
-		s.hold = firstTrial
+		s.hold, s.lacked = firstTrial, s.arrears()
 	} else {
 		s.hold = preferBackoff.Next(s.hold)
 	}
-	s.prefer, s.had, s.holdEnds = true, 0, e.Now()+s.hold
+	s.prefer, s.had, s.began, s.holdEnds = true, 0, e.Now(), e.Now()+s.hold
 }
 
 // onLeftUDP has a node stay on TCP whose UDP fails again and again, as behind a guard against floods.

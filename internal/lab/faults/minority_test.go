@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -61,6 +62,25 @@ func TestNoNodeBecomesReadyAmongJustUnderHalfOfALargeNetwork(t *testing.T) {
 		{Kind: scenario.Kill, At: 25 * time.Second, For: time.Second / 10, Nodes: side[:1]},
 	}
 	readyOnlyAfter(t, p, side[0], heal)
+}
+
+// Some of these nodes have most of the peers that they remember on their side.
+func TestNoNodeBecomesReadyByTheLuckOfItsMemory(t *testing.T) {
+	t.Parallel()
+	const cut, heal = 2 * time.Second, 60 * time.Second
+	p := quietPlan(200, heal+15*time.Second)
+	side := bystanders(p)
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(side), func(i, j int) { side[i], side[j] = side[j], side[i] })
+	side = side[:92]
+	p.Faults = []plan.Fault{{Kind: scenario.Partition, At: cut, For: heal - cut, Nodes: side}}
+	restarted := side[:16]
+	for i, node := range restarted {
+		p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: time.Duration(20+2*i) * time.Second, For: time.Second / 10, Nodes: []int{node}})
+	}
+	nodes := run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}).Record.Nodes
+	for _, node := range restarted {
+		wantReadyOnlyAfter(t, nodes[node].Readiness, heal)
+	}
 }
 
 // The side has five of the eleven reachable nodes, and half of those behind NAT.
@@ -134,7 +154,11 @@ func bystanders(p *plan.Plan) []int {
 // readyOnlyAfter runs a plan in which a node must become ready again, but not before a time.
 func readyOnlyAfter(t *testing.T, p *plan.Plan, node int, heal time.Duration) {
 	t.Helper()
-	changes := run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}).Record.Nodes[node].Readiness
+	wantReadyOnlyAfter(t, run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}).Record.Nodes[node].Readiness, heal)
+}
+
+func wantReadyOnlyAfter(t *testing.T, changes []record.Readiness, heal time.Duration) {
+	t.Helper()
 	if i := slices.IndexFunc(changes, func(r record.Readiness) bool { return r.Ready && r.At > 0 }); i < 0 || changes[i].At < heal {
 		t.Errorf("the partition ended at %v, and its readiness was %v", heal, changes)
 	}

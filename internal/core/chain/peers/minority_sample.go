@@ -37,7 +37,20 @@ func (mem *Memory) DrawSample(has func(*Row) bool) {
 }
 
 func (mem *Memory) hasMajority(has func(*Row) bool) bool {
-	return mem.hadMajority || mem.RemembersOthers() && mem.mostRemembered(has) || !mem.RemembersOthers() && mem.mostBootstrap(has)
+	if !mem.RemembersOthers() {
+		return mem.hadMajority || mem.mostBootstrap(has)
+	}
+	return mem.hadMajority || mem.mostRemembered(has) && !mem.mayBeLuck(has)
+}
+
+// mayBeLuck reports whether a majority of the memory needs the sample's word too. A full memory is only a part of the network, and
+// 45% of that has most of it for one node in four, but hardly ever two thirds. With few ready peers there is nobody better to ask.
+func (mem *Memory) mayBeLuck(has func(*Row) bool) bool {
+	if !mem.Full() || mem.heads.Count((*Row).Vouches) < log.Panel {
+		return false
+	}
+	among, of := mem.countRemembered(has)
+	return 3*among < 2*of
 }
 
 // AwaitsSample reports whether an initial sync is under way whose peers may yet turn out to be a minority.
@@ -59,6 +72,9 @@ func (mem *Memory) SureQuorum(has func(*Row) bool, doubt bool) bool {
 	heard := log.Count(mem.sample, func(r *Row) bool { return r.MadeSure })
 	against := log.Count(mem.sample, func(r *Row) bool { return r.MadeSure && r.InMinority })
 	overruled := (against > 0 || doubt && len(mem.sample) > 0) && !quorum.OverHalf(heard-against, heard)
+	if overruled && mem.mayBeLuck(has) {
+		return false
+	}
 	return mem.quorum(has, func(r *Row) bool { return has(r) && !r.InMinority && !overruled })
 }
 

@@ -136,6 +136,11 @@ func (mem *Memory) inPublicNetwork() bool {
 // mostRemembered reports whether the rows are over half of the nodes that this one remembers. A reachable
 // node is among those that others remember, so it counts itself: any two such majorities then meet.
 func (mem *Memory) mostRemembered(has func(*Row) bool) bool {
+	return quorum.OverHalf(mem.countRemembered(has))
+}
+
+// countRemembered returns how many of the remembered nodes are among the rows, and how many there are.
+func (mem *Memory) countRemembered(has func(*Row) bool) (among, of int) {
 	var peers []*peer.Peer
 	fromFile := !HasKey(mem.others[0]) // who is at those addresses may turn out after a row is made
 	for _, r := range mem.heads.Rows() {
@@ -155,7 +160,7 @@ func (mem *Memory) mostRemembered(has func(*Row) bool) bool {
 			answered[peers[i].Key] = true
 		}
 	}
-	return quorum.OverHalf(len(answered)+log.One(self), all+log.One(self))
+	return len(answered) + log.One(self), all + log.One(self)
 }
 
 // AwaitsUnlocated reports whether a listed or remembered node has not answered, though the crawl may miss nobody:

@@ -45,6 +45,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [assumptions](assumptions.md) | runs that need different answers and look the same, and a second reader's verdict on each |
 | [second-reading-of-replaced-tests](second-reading-of-replaced-tests.md) | whether each replaced test is as strict, and the bugs that were planted to find out |
 | [second-reading-of-wide-blocks](second-reading-of-wide-blocks.md) | the same for the work on wide blocks and groups of votes, and a review of the cipher, midstates, parity and pooled bodies |
+| [tried-as-a-user](tried-as-a-user.md) | large votes, the Rust client, bans, quoted seals and wide blocks on real processes, and five faults |
 | [losses-checked-again](losses-checked-again.md) | which rows had no attempt, what the acceptance scripts that fail show, and the last changed tests |
 | [wide-blocks-on-real-processes](wide-blocks-on-real-processes.md) | a tester's runs of wide blocks, upgrades, faults and overload on real processes, and what they left out |
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
@@ -281,6 +282,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `refute-a-jam` | `5b9430a5` | [jitter-and-a-partition-look-like-a-jam](bugs/jitter-and-a-partition-look-like-a-jam.md) |
 | `await-the-seal` | `d704a913` | [joiner-takes-blocks-before-the-seal](bugs/joiner-takes-blocks-before-the-seal.md) |
 | `cometbft-txrate` | `5ff9c6ab` | [cometbft-stamps](cometbft-stamps.md#winning-it-back) |
+| `starts-near-a-half-in-turn` | `357cfc25` | [ready-on-one-side-of-a-partition](bugs/ready-on-one-side-of-a-partition.md#the-nodes-own-majority-is-a-sample-too) |
 | `starts-near-a-half` | `5ff9c6ab` | [ready-on-one-side-of-a-partition](bugs/ready-on-one-side-of-a-partition.md#near-a-half) |
 | `catch-up-waits-for-votes` | `b4cd4232` | [votes-restart](votes-restart.md) |
 | `fixed-lean-push` | `7542aaab` | [lean-push](lean-push.md) |

@@ -69,3 +69,26 @@ The last costs a sound network nothing. An earlier series had 18 runs of each ki
 Letting a quarter of the eight overrule the rest failed: 8 wrong starts and 5 hangs. That 24 seats gain nothing is not explained, and larger networks were not tried.
 
 What is left is the jurors' own samples, which cannot tell 50 from 51. Only a count of all nodes could, and nobody has a list of them.
+
+## The node's own majority is a sample too
+
+A second model tried larger networks. At 500 simulated nodes the 64 seats gained nothing: with 45% or 48% cut off, 6 of 20 restarts became ready on the small side, and they were the same nodes as with eight seats. With 30% or 40% none did.
+The 64 seats cost no time either: starts on the large side took 5 s, as before.
+
+Those nodes never drew a sample. They had most of the 64 peers that they remember, which chance gives to about one node in four at 45%. Now a majority of under two thirds needs the sample's word too, if the memory is full and eight peers are ready.
+
+| simulated, one run each | before | after |
+| --- | --- | --- |
+| Ready on the small side, of 20 restarts in turn among 300 nodes: 45%, 48%, 49% cut off | 6, 15, not run | 0, 0, 0 |
+| Not ready by the run's end, 16 to 54 s later: 45%, 48%, 49% dead | 0, 3, not run | 0, 4, 1 |
+| The median start with 45% dead | 5 s | 6 s |
+| The table above, of 101 nodes: wrong starts | 0, 0, 1, 4 | 0, 0, 0, 1 |
+| Its starts that never ended | none | none |
+| 500 nodes, 20 restarts at once on each side, 45% and 48% cut off: ready on the small side | 6, 6 | 0, 0 |
+| The same: on the large side, not ready before the partition ended | 1, 5 | 0, 17 |
+
+The last row is the price. There the restarts took another 4% from the large side for a moment, which probably left it under half. A wrong start can sign a number twice, and a late one only waits, so we took it.
+Peers that lie can now also delay a start that hears under two thirds of its memory. A start that hears more is unchanged.
+The [patch](../alternatives/starts-near-a-half-in-turn.patch) has the runs of 300 nodes. `TestNoNodeBecomesReadyByTheLuckOfItsMemory` failed before, for one of its 16 nodes.
+
+A side that is not random can still pass for the network. With the first 55 of 120 nodes, all 16 restarts became ready, before and after. With the first 48, or the last 55, none did. We suspect that the earliest nodes fill more than their share of the tables, and did not check it.

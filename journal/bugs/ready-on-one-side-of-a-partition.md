@@ -91,4 +91,5 @@ The last row is the price. There the restarts took another 4% from the large sid
 Peers that lie can now also delay a start that hears under two thirds of its memory. A start that hears more is unchanged.
 The [patch](../alternatives/starts-near-a-half-in-turn.patch) has the runs of 300 nodes. `TestNoNodeBecomesReadyByTheLuckOfItsMemory` failed before, for one of its 16 nodes.
 
-A side that is not random can still pass for the network. With the first 55 of 120 nodes, all 16 restarts became ready, before and after. With the first 48, or the last 55, none did. We suspect that the earliest nodes fill more than their share of the tables, and did not check it.
+A side that is not random can still pass for the network. With the first 55 of 120 nodes, all 16 restarts became ready, before and after. With the first 48, or the last 55, none did. Only 27 of the 54 peers there called themselves a minority, probably since the earliest nodes fill more than their share of the tables. Each peer that restarts forgets its loss, so that fell to 20.
+That was this test's first form, and it stays as the known bug `TestNoNodeBecomesReadyInAMinorityOfTheEarliestNodes`. To leave peers that have just started out of the sample was not tried.

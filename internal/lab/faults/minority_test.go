@@ -67,19 +67,33 @@ func TestNoNodeBecomesReadyAmongJustUnderHalfOfALargeNetwork(t *testing.T) {
 // Some of these nodes have most of the peers that they remember on their side.
 func TestNoNodeBecomesReadyByTheLuckOfItsMemory(t *testing.T) {
 	t.Parallel()
+	restartsInTurnStayUnready(t, 200, func(all []int) []int {
+		rand.New(rand.NewPCG(1, 1)).Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		return all[:92]
+	})
+}
+
+// Half of this side have most of their contacts on it, and one that has restarted knows of no loss.
+func TestNoNodeBecomesReadyInAMinorityOfTheEarliestNodes(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the partition ended at")
+	restartsInTurnStayUnready(t, 120, func(all []int) []int { return all[:55] })
+}
+
+// restartsInTurnStayUnready cuts some bystanders off, and restarts 16 of them.
+func restartsInTurnStayUnready(t *testing.T, nodes int, choose func([]int) []int) {
+	t.Helper()
 	const cut, heal = 2 * time.Second, 60 * time.Second
-	p := quietPlan(200, heal+15*time.Second)
-	side := bystanders(p)
-	rand.New(rand.NewPCG(1, 1)).Shuffle(len(side), func(i, j int) { side[i], side[j] = side[j], side[i] })
-	side = side[:92]
+	p := quietPlan(nodes, heal+15*time.Second)
+	side := choose(bystanders(p))
 	p.Faults = []plan.Fault{{Kind: scenario.Partition, At: cut, For: heal - cut, Nodes: side}}
 	restarted := side[:16]
 	for i, node := range restarted {
 		p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: time.Duration(20+2*i) * time.Second, For: time.Second / 10, Nodes: []int{node}})
 	}
-	nodes := run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}).Record.Nodes
+	records := run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}).Record.Nodes
 	for _, node := range restarted {
-		wantReadyOnlyAfter(t, nodes[node].Readiness, heal)
+		wantReadyOnlyAfter(t, records[node].Readiness, heal)
 	}
 }
 

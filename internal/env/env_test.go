@@ -95,3 +95,16 @@ func TestATimerThatIsSetToNeverDoesNotFire(t *testing.T) {
 		t.Errorf("the next timer is due at %v", e.Deadline())
 	}
 }
+
+func TestManyTimersThatALateTurnFindsDueAreNoLoop(t *testing.T) {
+	e := env.New([32]byte{}, 0, time.Time{}, slog.New(slog.DiscardHandler), nil)
+	const timers = 10_000
+	fired := 0
+	for i := range timers {
+		e.After(time.Duration(1+i), func() { fired++ })
+	}
+	e.SetClock(time.Second, time.Time{})
+	if e.FireTimers(); fired != timers || e.Counts()["timer_loops"] != 0 {
+		t.Errorf("%d timers fired, and it counted %v", fired, e.Counts())
+	}
+}

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Once maxFirings timers have fired at one instant, no timer can be set for less than loopPause until the clock moves.
+// Once maxFirings timers have been set and have fired at one instant, none can be set for less than loopPause until the clock moves.
 // So timers that keep setting each other for now, which is a bug, cannot keep the node from its socket and its callers.
 const (
 	maxFirings = 4096
@@ -19,6 +19,7 @@ const (
 type Timer struct {
 	env   *Env
 	fire  func()
+	set   Time // when it was
 	at    Time
 	order uint64
 	index int // in the heap, or -1
@@ -57,7 +58,7 @@ func (t *Timer) Reset(d time.Duration) {
 		d = max(d, loopPause)
 	}
 	t.env.armed++
-	t.at, t.order = t.env.now+min(max(d, 0), Never-t.env.now), t.env.armed
+	t.set, t.at, t.order = t.env.now, t.env.now+min(max(d, 0), Never-t.env.now), t.env.armed
 	if t.Active() {
 		heap.Fix(&t.env.timers, t.index)
 	} else {
@@ -87,8 +88,10 @@ func (e *Env) FireTimers() {
 	e.lag.note(e.now, e.Deadline())
 	for e.Deadline() <= e.now {
 		t := heap.Pop(&e.timers).(*Timer)
-		if e.fired++; e.fired == maxFirings {
-			e.reportLoop(t)
+		if t.set == e.now { // a late turn under load finds any number that were set earlier
+			if e.fired++; e.fired == maxFirings {
+				e.reportLoop(t)
+			}
 		}
 		t.fire()
 	}

@@ -166,6 +166,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [overload](overload.md) | a window clocked by receipts, refusing early, and why small blocks topped out |
 | [behind](behind.md) | why a node that is short of processors stays behind: one job a turn, and gaps in every stream |
 | [slow-syncs](slow-syncs.md) | from 13 to 21 MB a second where each sync takes 0.4 s |
+| [laggards](laggards.md) | pausing an overloaded network for nodes that are a little slower, and ten minutes at twice the capacity |
+| [ends-under-load](ends-under-load.md) | a queue for uploads, events that are encoded once, and what the command and a producer still cost |
 | [starved-sole-holder](starved-sole-holder.md) | why the only holder of a block sent a hundredth of its link while it was short of processors |
 | [publish-window](publish-window.md) | blocks that wait their turn, and making overload reach the caller |
 | [readers-take-turns](readers-take-turns.md) | keeping a thousand readers from starving their node |
@@ -276,6 +278,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `fetch-late-only-under-load` | `06daaf5d` | [old-votes-after-a-partition](bugs/old-votes-after-a-partition.md) |
 | `pushes-in-order` | `be87c88f` | [behind](behind.md) |
 | `unpromised-requests` | `54797c30` | [starved-sole-holder](starved-sole-holder.md) |
+| `pauses-of-its-own` | `cbe0edd5` | [laggards](laggards.md) |
 | `sustained-rate-switches` | `54797c30` | [sustained-rate](sustained-rate.md) |
 | `claim-by-lag`, `wait-for-the-slowest` | `8283eae6` | [overload](overload.md) |
 | `catch-up-under-a-guard` | `cdfad283` | [catch-up-trips-a-known-guard](bugs/catch-up-trips-a-known-guard.md) |

@@ -1,7 +1,7 @@
 # Why a node that falls behind stays behind
 
 With 1,024 producers of small blocks, what reached every node fell from 2,000 a second to 29 and 290 in two real runs of three ([overload](overload.md#the-window)). A simulated node at half speed saved a quarter of what the others did.
-We took those for one fault. **They are two.** Models traced and measured both. The first is fixed.
+We took those for one fault. **They are two.** Models traced and measured both. The first is fixed, and the second [for nodes that are only a little slower](laggards.md).
 
 ## One job for each turn
 

@@ -25,6 +25,8 @@ Sixteen seeds, of which five have a block with one such holder. These are the se
 On 48 other seeds, two such blocks never came and two took 16.9 and 14.2 s. With the longer bursts alone they took 12.9, 10.7, 10.4 and 9.4 s. No start was early there, before or after.
 The patch to the askers gains under a second, and nothing by itself, so it was left out.
 
+Cutting the server's queue to the rate that the host sustains gave 11.7, 14.8, 10.6 and 10.7 s against 13.0, 12.5, 10.1 and 10.1, with two thirds more refusals.
+
 ## Wrong guesses
 
 - **That the holder should finish one asker.** It would have sent the same 150 KB a second. Stripes that go to different askers reach the others within 0.3 s.

@@ -117,3 +117,8 @@ Its means for the halves are 0.02 s at the producer, 0.06 until the first word, 
 **The question, written before the run.** The last run's record shows that single backbone nodes sent 300 to 520 MB of a block, and that the block took as long as they needed at about 550 MB/s.
 They claimed their links, which their hosts cannot fill. Does [a measured rate](sustained-rate.md) spread that work, and where do the producer's 0.2 s go?
 The simulator's trains find the host's rate, so it does not show this, and one machine cannot carry two neighbourhoods at that rate. 64 machines of eight cores can.
+
+## Half as many nodes behind each tunnel
+
+**The question, written before the run.** With 80 nodes on a machine, [its tunnel may be what bounds `larkspur`](shared-processors.md#what-bounds-the-time). Is that so, and what has the build gained over `977975b4` at 10,000 nodes?
+250 machines of four cores have the same processors, and twice the tunnels. They run both builds in turn, and the wide chain at twice its largest real size so far.

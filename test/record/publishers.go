@@ -68,11 +68,12 @@ func (p *publisher) run(ctx context.Context, gap time.Duration) {
 // newBody is mostly small, and one time in 40 as large as 1.5 MB.
 func (p *publisher) newBody() []byte {
 	size := 16 + int(math.Pow(100_000, p.rng.Float64()))
-	if p.wide {
+	switch {
+	case p.wide:
 		size = maxBlockBytes - pick(p.rng, 0, p.rng.IntN(maxBlockBytes/2))
-	} else if p.rng.IntN(40) == 0 {
+	case p.rng.IntN(40) == 0:
 		size = 300_000 + p.rng.IntN(1_200_000)
-	} else if p.headStart {
+	case p.headStart:
 		size += p.rng.IntN(700_000)
 	}
 	seed := fmt.Sprint(p.rng.Uint64())

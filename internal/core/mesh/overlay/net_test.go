@@ -188,7 +188,7 @@ func (node *testNode) SendRaw(d wire.Datagram) bool {
 func (*testNode) Queue(uplink.Run) bool         { panic("the overlay sends no runs") }
 func (*testNode) Withdraw(block.Ref)            {}
 func (*testNode) Backlog(wire.Class) int        { return 0 }
-func (n *testNode) Sustained() float64          { up, _ := n.Rates(); return up }
+func (node *testNode) Sustained() float64       { up, _ := node.Rates(); return up }
 func (*testNode) Congestion() uplink.Congestion { return uplink.Congestion{} }
 
 func (*testNode) FlowRate(*peer.Peer) float64 { panic("the overlay sends no blocks") }

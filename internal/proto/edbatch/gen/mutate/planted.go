@@ -30,6 +30,6 @@ var planted = []mutant{
 	{"a key that is no point is overlooked", "keys.go", `(decode\(keys.*\s+)return false`, "${1}return true", falseYes},
 	{"the cache overlooks a key's last bit", "keys.go", `found\[i\] = keys\[chunk\[i\].key\]`, "$0; if found[i] == nil { k := chunk[i].key; k[31] ^= 0x80; found[i] = keys[k] }", falseYes},
 	{"a point may be off the curve", "decode.go", `if !t.isZero\(i\)`, "if i != 3 && !t.isZero(i)", "decoded is true"},
-	{"a vote that is too long passes", "verifier.go", `(w.hasher.hash\(domain, group\) \{\s+)return false`, "${1}w.nonces[first].scalar = w.sum.bias; continue", falseYes},
+	{"a large vote is not hashed", "hash.go", `long \|= 1 << lane`, "", "LargeVotesAreVerified"},
 	{"a sum of zeros is the identity", "sum.go", ` && z != residue\{\}`, "", "OnlyTheIdentity"},
 }

@@ -16,7 +16,7 @@ A model that wrote none of them ran each on real processes, from the manual firs
 
 | feature | runs | result |
 | --- | --- | --- |
-| Votes of 9 to 32,768 bytes, at the parts' boundaries | VOTES. 9 to 12 nodes with up to three of `977975b4`, groups, judges, an outside signer, sentries and TCP. Kills, pauses, empty disks, 5% loss, and the setting lowered and raised. | No wrong byte, repeat, race or silent loss. No new node lost a vote that was due. The old ones were told of the large ones. |
+| Votes of 9 to 32,768 bytes, at the parts' boundaries | 65,000 votes in five runs of 39 minutes in all, 27 of them under the race detector. 9 to 12 nodes with up to three of `977975b4`, groups, judges, an outside signer, sentries and TCP. Kills, pauses, empty disks, 5% loss, and the setting lowered and raised. | No wrong byte, repeat, race or silent loss. No new node lost a vote that was due. The old ones were told of the large ones, and of the one small vote that one of them lost. |
 | A flood of the largest votes | 10 MB a second for 45 s, with stalled readers and a judge that hung for 15 s | Peak memory was 185 MB, and 413 MB beside that judge. Its `deferred` count was exact. |
 | The Rust client, as a git dependency | Three publishers, two with one key, and three followers that were killed and moved, for 200 s of kills, pauses and empty disks | Each follower had the same 3,983 blocks once, with 213 siblings. A gap was named and skipped. A lost block, and wrong tokens, addresses and sizes, got clear errors. |
 | A judge of 1.1 s, and a signer of 0.4 s | 12 blocks | Each had its note, which had gone 83 s later. `latency_s` was within 4 ms of the client's own time. |

@@ -38,18 +38,20 @@ func TestNodesThatShareASlowMachineAreInTimeAfterItsRestart(t *testing.T) {
 }
 
 // restartOnASlowMachine has half of the nodes return after 30 s. Those with odd numbers share a slow machine.
-func restartOnASlowMachine(t *testing.T) *faults.Outcome {
+func restartOnASlowMachine(t *testing.T, more ...plan.Fault) *faults.Outcome {
 	p := must(plan.New(reference(40, 42*time.Second)))
 	p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: time.Second, For: 30 * time.Second, Nodes: p.Initial()[20:]})
+	p.Faults = append(p.Faults, more...)
 	machines := sim.Machines{PerMachine: 20, SlowEvery: 2, Slowdown: 3}
 	return run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1, Machines: machines}})
 }
 
-// One of the nodes that return has a block whose push had hardly begun, and gets a turn about once a second.
+// One of the nodes that return has a block that never left it, and gets a turn about once a second.
 func TestAStarvedSoleHolderGetsItsBlockOutBeforeAnyStartGivesUp(t *testing.T) {
 	onlyIfLong(t)
 	t.Parallel()
-	o := restartOnASlowMachine(t)
+	const producer = 29 // of the block at 0 s
+	o := restartOnASlowMachine(t, plan.Fault{Kind: scenario.Partition, For: 2 * time.Second, Nodes: []int{producer}})
 	for _, v := range o.Violations {
 		if v.Rule == check.ReadyEarly {
 			t.Error(v.Detail)

@@ -71,7 +71,17 @@ Calm simulated runs of `larkspur`, `fast-chain`, `small-blocks` and `fast-chain-
 
 ## The result
 
-`larklab run scenarios/larkspur.toml --nodes 300 --set warmup=3s --set duration=15s --set drain=3s`, in turn with `977975b4`, at `8ebe0a2d`. The host disturbed all runs but the last, so these are no fair ratios.
+`larklab run scenarios/larkspur.toml --nodes 300 --set warmup=3s --set duration=15s --set drain=3s`, in turn with `977975b4` on 32 cores without AVX-512, after one run each to warm up.
+The build, `48a6d586`, has other work too. Ratios are of the medians.
+
+| | `977975b4` | `48a6d586` | ratio | [before](data-path.md#three-hundred-nodes) | aim |
+| --- | --- | --- | --- | --- | --- |
+| CPU for a node and block, ms | 82.1, 82.4, 82.9 | 73.5, 73.1, 73.6 | **0.89** | 0.97 | 0.8 |
+| p95, s | 0.636, 0.661, 0.659 | 0.565, 0.605, 0.606 | **0.92** | 0.89 | 0.8 |
+| upload | 1.42, 1.42, 1.44 | 1.36, 1.36, 1.33 | | 1.42 | 1.35 |
+| vote p95, s | 0.58, 0.59, 0.64 | 0.46, 0.53, 0.46 | | | |
+
+So the CPU fell, the p95 did not, and all three aims are missed. An earlier sitting, at `8ebe0a2d`, was disturbed by the host in all runs but the last, and gives no fair ratios. Each cell has the release first.
 
 | run | seconds that the host kept the 32 cores waiting | p95, s | CPU, ms | upload | vote p95, s |
 | --- | --- | --- | --- | --- | --- |

@@ -1,10 +1,12 @@
 package faults_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -44,6 +46,21 @@ func TestANodeOnTCPKeepsUpWithNoRatesConfigured(t *testing.T) {
 			o := withOneOddLink(t, c.produces, c.change)
 			if t.Log(o.Latency.P50, o.Latency.P99, o.Counters["moves_to_tcp"]); o.Missed > 0 || float64(o.Latency.P99) > c.within || o.Counters["moves_to_tcp"] != 2 {
 				t.Errorf("%d missed, p99 %v s, %d moves to TCP", o.Missed, o.Latency.P99, o.Counters["moves_to_tcp"])
+			}
+		})
+	}
+}
+
+// Its peers' answers wait behind blocks, for seconds.
+func TestANodeOnTCPThatCannotKeepUpSaysSoInTime(t *testing.T) {
+	for _, mbit := range []float64{0.3, 0.6, 1, 1.5, 2, 2.5, 3, 3.5, 4} {
+		t.Run(fmt.Sprint(mbit), func(t *testing.T) {
+			t.Parallel()
+			o := withOneOddLink(t, false, func(l *scenario.Link) { l.NoUDP, l.DownMbit = 1, mbit })
+			for _, v := range o.Violations {
+				if v.Rule.Kind() == check.Wrong {
+					t.Errorf("%s: %s", v.Rule, v.Detail)
+				}
 			}
 		})
 	}

@@ -160,6 +160,13 @@ func (tr *Tracker) starves() bool {
 	return unread || tr.disabling(found)
 }
 
+// hearsLate reports whether answers wait for longer than SettleTime allows for, and the node awaits blocks so old that most may have held
+// those for long. Their ages have waited as long. Like starves, it errs towards being unready.
+func (tr *Tracker) hearsLate() bool {
+	delay := tr.heads.Delay()
+	return delay > log.TickEvery/2 && tr.disabling(tr.lagsByAge(log.SettleTime+log.PollTime-delay))
+}
+
 // reviewSuspicion reports whether the node suspects that it is behind. answered says that it has a current answer.
 //
 // Invariant: only an answer clears a suspicion. It outlasts any silence, so the first answers after one settle it at once.
@@ -193,7 +200,7 @@ func (tr *Tracker) reviewLapse() {
 		event = log.DiskFailed
 	case tr.lapsed() && (!current || !tr.keepsUp()):
 		event, tr.trailed = log.FellBehind, now
-	case tr.lapsed() && tr.narrowlyClear(), tr.starves():
+	case tr.lapsed() && tr.narrowlyClear(), tr.starves(), tr.hearsLate():
 		event = log.FellBehind
 	case suspected && now-tr.suspected >= log.PollTime && tr.provenBehind():
 		event = log.FellBehind

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/mesh/ask"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -36,6 +38,7 @@ const (
 type query struct {
 	names   ident.Subtree
 	nonce   uint32
+	asked   env.Time // when it first left
 	pending *ask.Pending
 }
 
@@ -62,7 +65,7 @@ func (tb *Table) sendQueries(r *Row) {
 		if tb.node.Now()-r.Began > longestExchange {
 			r.GiveUp(tb.node.Now())
 		} else if q := &r.queries[i]; !q.pending.Open() {
-			q.pending = tb.sendQuery(r, *q)
+			q.asked, q.pending = cmp.Or(q.asked, tb.node.Now()), tb.sendQuery(r, *q)
 		}
 	}
 }
@@ -110,6 +113,9 @@ func (tb *Table) TakeAnswer(from *peer.Peer, m *wire.Heads) (_ Answer, awaited b
 	tb.node.Asker.Deliver(from, m)
 	m = salted(m, m.Nonce)
 	names := r.queries[at].names
+	if r.Chosen {
+		tb.delays.note(from, r.queries[at].asked, tb.node.Now())
+	}
 	r.queries = slices.Delete(r.queries, at, at+1)
 	r.State, r.Heard, r.unready, r.hint = Asking, tb.node.Now(), r.unready || !m.Ready, r.hint || tb.logs.Ahead(names, m)
 	r.Blind, r.inTouch = m.Blind, m.Ready || m.Querying

@@ -46,6 +46,7 @@ type Table struct {
 	departed      unlisted
 	firstDeparted env.Time
 	inquiries     inquiries
+	delays        delays
 	checkpointed  bool // the operator has said where histories begin
 }
 

@@ -252,11 +252,11 @@ func TestANodeOnTCPIsBackSoonAfterItsPeersRestart(t *testing.T) {
 
 func TestACallerWithTheAddressOfAUDPPeerLeavesThatSessionAlone(t *testing.T) {
 	nodetest.Virtual(t, func(t *testing.T) {
-		net := autoNet(t, 5) // so that the caller reaches as many peers as must confirm its block
-		first, neighbour, caller := net.Members[0], net.Members[1], net.Members[4]
+		net := autoNet(t, 4)
+		first, neighbour, caller := net.Members[0], net.Members[1], net.Members[3]
 		neighbour.Config.Transport = larkcast.TransportUDP
 		caller.Config.Transport, caller.CallsFrom = larkcast.TransportTCP, neighbour.Config.Listen
-		for _, m := range net.Members[:4] {
+		for _, m := range net.Members[:3] {
 			m.Start()
 		}
 		time.Sleep(time.Minute)

@@ -41,6 +41,8 @@ type Node struct {
 	Signing []ident.Key
 	// PrivatePeers is the keys of the nodes for which this one is a sentry.
 	PrivatePeers []ident.Key
+	// RefusesTCP says that nodes without UDP cannot call this one.
+	RefusesTCP bool
 	// Started is when this run began.
 	Started env.Time
 	Sync    Sync
@@ -54,6 +56,9 @@ type Node struct {
 	slept       time.Duration
 	privateLeft env.Time // when a private peer whose session has ended was last heard
 }
+
+// OpenToAll reports whether any node can open a session with this one.
+func (nd *Node) OpenToAll() bool { return nd.Table.Reachable() && !nd.RefusesTCP }
 
 // Genuine reports whether a header is a block's, and its producer has signed it for this network.
 func (nd *Node) Genuine(h *block.Header) bool { return h.Version != block.Hint && nd.SignatureHolds(h) }

@@ -49,7 +49,7 @@ func (ks *Keys) chase(p *publisher, b *pending) {
 	ks.requestReceipts(p, b)
 	// While keepers fetch, the receipts are late for that cause, and each relay would pick as many more.
 	late := b.late(ks.node.Now()) && !ks.receipts.AwaitsKeepers(ks.logs.Of(p.Key))
-	if short && b.round == nil && !b.outOfSamples && !b.confirm.Relay && !ks.node.Table.Reachable() && late {
+	if short && b.round == nil && !b.outOfSamples && !b.confirm.Relay && !ks.node.OpenToAll() && late {
 		ks.beginRound(p, b)
 	}
 }

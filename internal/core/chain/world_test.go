@@ -355,6 +355,8 @@ func (n *node) Proven() bool { return n.Reachable() }
 
 func (n *node) Disproved() bool { return false }
 
+func (n *node) Transport() wire.Transport { return wire.UDP }
+
 func (n *node) FoundAt(addr netip.AddrPort) ident.Key {
 	if other := n.world.at(addr); addr == other.second && n.peers[other.index] != nil {
 		return other.key

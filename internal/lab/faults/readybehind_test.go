@@ -7,3 +7,8 @@ import "testing"
 func TestSchedulesOfFewNodesThatWereOnceReadyAndBehind(t *testing.T) {
 	sweepList(t, named("151000419", "151201166v", "151200614v", "151102236f", "151300320a"))
 }
+
+// A node that had been on TCP no longer counted itself in a majority (1087vrlu). Answers waited behind blocks (3005fu).
+func TestSchedulesWhoseNodesOnTCPOnceMisjudgedTheirReadiness(t *testing.T) {
+	sweepList(t, named("1087vrlu", "3005fu"))
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/trust"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // Overlay is what the chain needs to know of the node's peers.
@@ -24,6 +25,8 @@ type Overlay interface {
 	Proven() bool
 	// Disproved reports whether a peer has contradicted the proof that the node is reachable.
 	Disproved() bool
+	// Transport is wire.TCP while the node has no use of UDP.
+	Transport() wire.Transport
 	// Origin returns the address that a peer has proven to be at, which a proxy may hide from its session.
 	Origin(*peer.Peer) netip.AddrPort
 	// FoundAt returns the key of the node that has answered at an address of the peers file, or zero.

@@ -11,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -77,8 +78,14 @@ func (mem *Memory) provenReachable() bool {
 // countsItself reports whether the node is in its own memory, and nothing has contradicted the proof that put it there.
 // Proof that comes during an initial sync is not enough: the others may not remember the node, and few are up to test it.
 func (mem *Memory) countsItself() bool {
-	stands := (mem.node.Table.Dialable(nil) || mem.node.Table.Untested()) && !mem.node.Table.Disproved()
+	stands := (mem.node.Table.Dialable(nil) || mem.node.Table.Untested() || mem.latelyLostUDP()) && !mem.node.Table.Disproved()
 	return mem.self && (stands || mem.provenReachable())
+}
+
+// latelyLostUDP reports whether the node is on TCP, and had its proof so lately that the others still remember it.
+func (mem *Memory) latelyLostUDP() bool {
+	proven := mem.seen[mem.node.Self]
+	return mem.node.Table.Transport() == wire.TCP && proven != 0 && mem.node.Now()-proven < forgetAfter
 }
 
 // Recall reads what the node remembers, at the beginning of an initial sync. Only what is on disk counts, so a sleep is like a restart.

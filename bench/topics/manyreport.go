@@ -14,6 +14,9 @@ import (
 // shortly, and stayed for that long. A poster must have lived for that long too.
 const target, never = 2 * time.Second, time.Duration(math.MaxInt64)
 
+// lasting tells a message that is lost from one that was only too late for its reader or its poster.
+const lasting = 10 * time.Second
+
 func quantiles(delays []time.Duration, qs ...float64) string {
 	slices.Sort(delays)
 	var texts []string
@@ -81,6 +84,9 @@ func reportMany(all []diary) {
 				if p.At < r.From+target {
 					titles = append(titles, "  to a reader of under 2 s")
 				}
+				if min(r.To, d.Ended) >= p.At+lasting {
+					titles = append(titles, "  if both stayed for 10 s")
+				}
 				for _, title := range titles {
 					delays[title] = append(delays[title], took)
 				}
@@ -92,7 +98,7 @@ func reportMany(all []diary) {
 		reportDelays(phase, delays[phase])
 		reportCosts(all, i)
 	}
-	for _, title := range []string{"all", "  posted by a reader", "  posted by another", "  to a reader of under 2 s"} {
+	for _, title := range []string{"all", "  posted by a reader", "  posted by another", "  to a reader of under 2 s", "  if both stayed for 10 s"} {
 		reportDelays(title, delays[title])
 	}
 	fmt.Printf("From each of %d subscriptions to its first message: p50/p90/p99 %s s\n", len(firsts), quantiles(firsts, 0.5, 0.9, 0.99))

@@ -60,10 +60,11 @@ func unsentPosts(count int) error {
 }
 
 // Post queues copies of messages for a topic's subscribers. The node need not be listed, ready or subscribed, and does not
-// judge them. It waits for up to 10 s until it has a link with a subscriber, or is one that others can dial. If it has none
-// by then, or when ctx ends, the error is [ErrNoSubscriber]. With no messages it does only that, which spares a later post the search.
-// It then waits while the queue is full: if ctx ends first, the error is also [ErrBusy]. Equal bytes are one
+// judge them. It waits while the queue is full: if ctx ends first, the error is also [ErrBusy]. Equal bytes are one
 // message, so it is safe to post all of them again. Delivery is best effort, and in no order.
+//
+// With no messages, it waits for up to 10 s until the node has a link with a subscriber, or is one that others can dial.
+// If it has none by then, or when ctx ends, the error is [ErrNoSubscriber]. Behind sentries every post does that first.
 func (n *Node) Post(ctx context.Context, topic string, messages ...[]byte) error {
 	if err := topics.CheckName(topic); err != nil {
 		return explained{err, ErrInvalid}
@@ -75,16 +76,24 @@ func (n *Node) Post(ctx context.Context, topic string, messages ...[]byte) error
 			return errorOf(ErrTooLarge, "message %d of %d has %d bytes, and %d are allowed", i+1, len(messages), len(data), MaxMessageSize)
 		}
 	}
-	if err := n.topics.Reach(ctx, topic); errors.Is(err, ErrNoSubscriber) {
-		return explained{fmt.Errorf("%w %s, so nothing was posted. %s", err, topic, n.topicAdvice()), cmp.Or(ctx.Err(), err)}
-	} else if errors.Is(err, topics.ErrTooMany) {
-		return explained{err, ErrBusy}
-	} else if err != nil {
-		return err
+	if len(messages) == 0 || len(n.config.Sentries) > 0 {
+		if err := n.awaitSubscriber(ctx, topic); err != nil {
+			return err
+		}
 	}
 	queued, err := n.topics.Post(ctx, topic, messages)
 	if err != nil && !errors.Is(err, ErrClosed) {
 		return explained{fmt.Errorf("the node had room for %d of %d messages: %w", queued, len(messages), err), ErrBusy}
+	}
+	return err
+}
+
+func (n *Node) awaitSubscriber(ctx context.Context, topic string) error {
+	err := n.topics.Reach(ctx, topic)
+	if errors.Is(err, ErrNoSubscriber) {
+		return explained{fmt.Errorf("%w %s, so nothing was posted. %s", err, topic, n.topicAdvice()), cmp.Or(ctx.Err(), err)}
+	} else if errors.Is(err, topics.ErrTooMany) {
+		return explained{err, ErrBusy}
 	}
 	return err
 }

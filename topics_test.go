@@ -79,8 +79,6 @@ func TestClosingReportsPostsThatNobodyTook(t *testing.T) {
 	nodetest.Virtual(t, func(t *testing.T) {
 		node, err := larkcast.StartOn(t.Context(), nodetest.Machine(t), nodetest.New(t, 1).Members[0].Config)
 		nodetest.Must(t, err)
-		_, err = node.Subscribe("other", larkcast.TopicConfig{})
-		nodetest.Must(t, err)
 		topic, err := node.Subscribe("txs", larkcast.TopicConfig{})
 		nodetest.Must(t, errors.Join(err, node.Post(t.Context(), "txs", []byte("a")), node.Post(t.Context(), "other", []byte("b"))))
 		closed := make(chan error)
@@ -141,6 +139,20 @@ func TestATopicHasOneSubscriptionAtATime(t *testing.T) {
 func showsNote(m *nodetest.Member, code string) bool {
 	s, _ := m.Status()
 	return slices.ContainsFunc(s.Notes, func(n larkcast.Note) bool { return n.Code == code })
+}
+
+// Programs for 977975b4 may post before their readers have started.
+func TestAPostIsAcceptedAtOnceAndWaitsForASubscriber(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m, began := twoPeers(t), time.Now()
+		if err := m[0].Post(t.Context(), "txs", []byte("early")); err != nil || time.Since(began) > 0 {
+			t.Fatalf("the post gave %v after %v", err, time.Since(began))
+		}
+		time.Sleep(20 * time.Second)
+		_, stream := subscribe(t, m[1], larkcast.TopicConfig{})
+		wantMessages(t, stream, "early")
+	})
 }
 
 func TestAPostThatTheSentriesCannotTakeIsRefusedAndNoted(t *testing.T) {
@@ -273,7 +285,10 @@ func TestMessagesReachWhoeverSubscribesAmidRandomChanges(t *testing.T) {
 				if subscribed && !slices.ContainsFunc(slices.Collect(maps.Keys(open)), func(o place) bool { return o.topic == p.topic && o != p }) {
 					continue // closing would report a post that only its own node has read
 				}
-				err := m.Post(t.Context(), p.topic, []byte(data))
+				err := m.Post(t.Context(), p.topic)
+				if err == nil {
+					err = m.Post(t.Context(), p.topic, []byte(data))
+				}
 				for o, s := range open {
 					if o.topic == p.topic {
 						readers++

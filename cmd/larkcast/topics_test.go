@@ -64,7 +64,7 @@ func TestANodeThatStopsWithAnUnsentPostWarnsAndExitsWithZero(t *testing.T) {
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	must(t, err)
 	defer log.Close()
-	process, _, dir := startProcess(t, ":", log, "--no-port-mapping", "--topics", "unheard")
+	process, _, dir := startProcess(t, ":", log, "--no-port-mapping")
 	api := http.Client{Transport: &http.Transport{
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return httpapi.DialUnix(ctx, dir) },
 	}}

@@ -86,7 +86,7 @@ func (n *node) postOnSubnets(ctx context.Context, rng *rand.Rand) {
 
 func (n *node) postOn(topic string) {
 	p := post{Node: n.index, Topic: topic, First: n.w.serials(1), Count: 1, From: n.w.now()}
-	p.Status = n.call(7*time.Second, http.MethodPost, "/v1/topics/"+p.Topic+"?wait=1s", messageData(p.Topic, p.First)).status
+	p.Status = n.call(7*time.Second, http.MethodPost, "/v1/topics/"+p.Topic+"?wait=1s&subscriber=true", messageData(p.Topic, p.First)).status
 	p.To = n.w.now()
 	n.w.edit(func(r *record) { r.SubnetPosts = append(r.SubnetPosts, p) })
 }

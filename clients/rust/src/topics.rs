@@ -33,9 +33,10 @@ impl Client {
         self.send(self.request(Method::DELETE, &["topics", topic]), Duration::ZERO).await.map(drop)
     }
 
-    /// Queues a message for a topic's subscribers. Equal bytes are one message, so it is safe to post again.
+    /// Queues a message once the node has found a subscriber. Equal bytes are one message, so it is safe to post again.
     pub async fn post(&self, topic: &str, message: impl Into<Bytes>) -> Result<()> {
-        let request = self.request(Method::POST, &["topics", topic]).body(message.into());
+        let request = self.request(Method::POST, &["topics", topic]).query(&[("subscriber", true)]);
+        let request = request.body(message.into());
         self.call(request, Duration::ZERO).await.map(|IgnoredAny| ())
     }
 

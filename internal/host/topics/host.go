@@ -196,6 +196,9 @@ func (h *Host) post(ctx context.Context, name string, m Message) error {
 		t, err := h.open(name, false)
 		done := err != nil || t.post(m)
 		h.mu.Unlock()
+		if err == nil {
+			t.linked() // to hasten the search if it is not
+		}
 		if done {
 			return err
 		} else if !sleep(ctx, writeEvery) {

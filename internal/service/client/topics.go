@@ -26,9 +26,9 @@ func (c *Client) Leave(ctx context.Context, topic string) error {
 	return c.call(ctx, http.MethodDelete, topicPath(topic), nil, nil)
 }
 
-// Post is [larkcast.Node.Post].
+// Post is [larkcast.Node.Post], once the node has found a subscriber.
 func (c *Client) Post(ctx context.Context, topic string, messages ...[]byte) error {
-	return c.send(ctx, topicPath(topic)+"/batch", map[string][][]byte{"messages": messages}, nil)
+	return c.send(ctx, topicPath(topic)+"/batch?subscriber=true", map[string][][]byte{"messages": messages}, nil)
 }
 
 // Messages passes on a topic's messages, and the counts of missed ones, until a function fails or ctx ends.

@@ -46,9 +46,18 @@ func (a api) postAll(w http.ResponseWriter, r *http.Request, messages ...[]byte)
 	if err != nil {
 		return err
 	}
+	needsSubscriber, err := switchOf(r, "subscriber")
+	if err != nil {
+		return err
+	}
 	post := func(within time.Duration) error {
 		ctx, cancel := context.WithTimeout(r.Context(), within)
 		defer cancel()
+		if needsSubscriber {
+			if err := a.node.Post(ctx, r.PathValue("topic")); err != nil {
+				return err
+			}
+		}
 		return a.node.Post(ctx, r.PathValue("topic"), messages...)
 	}
 	// However short the wait, a topic's first post has time for its search.

@@ -68,13 +68,13 @@ func TestPostsOverHTTPReachAnotherNodesStream(t *testing.T) {
 		})
 		equal(t, poster.json("GET /v1/status", "", 200)["topics"], []object{{"name": "txs", "subscribed": false, "peers": 1, "unsent": 0}})
 
-		poster.refused("POST /v1/topics/unheard", "a", 503, "no_subscriber")
-		unheard, err := m[0].Subscribe("unheard", larkcast.TopicConfig{})
-		must(t, err)
+		poster.refused("POST /v1/topics/unheard?subscriber=true", "a", 503, "no_subscriber")
 		for i := range 8 {
 			poster.call("POST /v1/topics/unheard", longest[i:], 202)
 		}
 		poster.refused("POST /v1/topics/unheard?wait=50ms", "more", 429, "busy")
+		unheard, err := m[0].Subscribe("unheard", larkcast.TopicConfig{})
+		must(t, err)
 		closeUnheard(t, unheard)
 	})
 }
@@ -91,14 +91,14 @@ func TestSubscriptionsChangeOverHTTPAndOutliveARestart(t *testing.T) {
 			reader.call("PUT /v1/topics/"+topic, "", 204)
 		}
 		next := reader.stream("/v1/events/topics/left")
-		poster.call("POST /v1/topics/left?wait=0", "a", 202)
+		poster.call("POST /v1/topics/left?wait=0&subscriber=true", "a", 202)
 		next("message")
 		for range 2 {
 			reader.call("DELETE /v1/topics/left", "", 204)
 		}
 		next("")
 		time.Sleep(time.Second)
-		poster.refused("POST /v1/topics/left?wait=0", "b", 503, "no_subscriber")
+		poster.refused("POST /v1/topics/left?wait=0&subscriber=true", "b", 503, "no_subscriber")
 
 		_, err := m[1].Subscribe("programs", larkcast.TopicConfig{})
 		must(t, err)

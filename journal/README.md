@@ -226,6 +226,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [long-schedules](long-schedules.md) | random schedules of the chain alone, which outlast retention |
 | [late-blocks](late-blocks.md) † | what made blocks take over 6 s, and what is left of that tail |
 | [slack-in-the-schedules](slack-in-the-schedules.md) | why slow links, random loss and starts had no slack, and the three causes that are left |
+| [late-arrivals](late-arrivals.md) | the causes of late blocks and starts: a producer's debt, a few slow holders, spent budgets and false rates |
 | [sweeps-after-the-redesign](sweeps-after-the-redesign.md) | four regressions, the causes of late confirmations, and why a greedy producer's burst delays starts |
 | [final-sweeps](final-sweeps.md) | fresh schedules on the final code, and the causes and rates of their failures |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | what the seventh release's fixes cost on real nodes |
@@ -267,6 +268,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `wide-push-on-short-queues` | `74d3b6cb` | [first-block](first-block.md) |
 | `own-uplink-confirms` | `2a49cb09` | [full-links](full-links.md) |
 | `late-blocks-keep-their-debt`, `drafts-wait-for-repair` | `7d18bcbf` | [sweeps-after-the-redesign](sweeps-after-the-redesign.md) |
+| `slow-downlink-switches`, `half-of-the-link-each` | `b5214aba` | [late-arrivals](late-arrivals.md) |
 | `punchable-acquaintances` | `41826a30` | [final-sweeps](final-sweeps.md) |
 | `refusal-of-one-block` | `b4cd4232` | [slack-in-the-schedules](slack-in-the-schedules.md) |
 | `pulls-own-limit` | `8391f452` | [return-to-a-full-link](return-to-a-full-link.md) |

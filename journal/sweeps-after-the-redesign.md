@@ -101,4 +101,4 @@ In 191600040fm seven blocks were signed in 2.3 s. The later pushes then took fou
 | That, and the first | 6 |
 | Nothing is forgiven, a node that is cut off waits, and the first | 3 |
 
-The one in bold should cost a healthy producer nothing. It is not in, because the tests of overload and slow links were not run on it, and it was chosen on these same seeds. It needs those tests and a fresh sweep at full size.
+The one in bold should cost a healthy producer nothing. It is not in, because the tests of overload and slow links were not run on it, and it was chosen on these same seeds. It needs those tests and a fresh sweep at full size. [It went in later](late-arrivals.md#a-producer-signs-more-than-it-can-send), with more.

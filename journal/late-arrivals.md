@@ -138,7 +138,7 @@ The rate at full size cannot be told from the earlier ones, which were 9 of one 
 | 282000117f | A joiner's only fast holder all but stops answering after about 25 MB, and the others have 20 Mbit/s and a greedy producer's pushes. It is 0.3 s late. |
 | 282000298f | Two nodes. The producer's only peer had 3.5 Mbit/s, and for 7 s after that ends the producer still sends about 1.5. |
 | 283101425 | A node that does not list a producer becomes unready 0.4 s late. |
-| 283101444 | A producer is cut off with two others, and its block is not confirmed there. I read only its faults. |
+| 283101444 | By its faults, a producer behind NAT is cut off with one reachable node. |
 
 ## What is left
 

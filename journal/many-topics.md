@@ -86,6 +86,8 @@ A sidecar's application may not notice that its node has restarted, and its othe
 
 ## Not done
 
+[A later trial](tcp-and-topics-tried.md) took up the two minutes, NAT and loss, traced the 0.2%, and limited the refusal of posts.
+
 - A peer that falsely declines every offer still hides a post. The poster could try further peers until one asks for the body. That would pass the known issue's test, but a liar need only ask and drop it. Not built.
 - A peer of `977975b4` still takes a connection for each topic, and keeps the records of topics that were left.
 - In a network of a dozen nodes, one with 256 new topics needs about two minutes to announce them all and search for each. Meanwhile it has the links that its peers' lists give it.

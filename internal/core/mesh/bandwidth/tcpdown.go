@@ -13,8 +13,8 @@ import (
 // So while data comes it probes the senders. What arrives while an answer is held up is what the link carries.
 
 const (
-	// An echo leaves after echoBytes and echoGap, and the latest maxEchoes are awaited.
-	echoBytes, echoGap, maxEchoes = 16 << 10, 200 * time.Millisecond, 32
+	// An echo leaves after echoBytes and echoGap, and is awaited for echoLife.
+	echoBytes, echoGap, echoLife = 16 << 10, 200 * time.Millisecond, 6 * time.Second
 	// heldEchoes in a row that each take heldUp longer than a round trip lower the rate. A retransmission takes less. With 1.5 s, a slow link was
 	// flooded for too long to recover (journal/tcp.md).
 	heldEchoes, heldUp = 3, 300 * time.Millisecond
@@ -39,12 +39,16 @@ type echoes struct {
 // receivedOverTCP is told of each datagram, on a node that depends on TCP.
 func (e *Estimator) receivedOverTCP(from *peer.Peer) {
 	s, now := &e.echoes, e.env.Now()
+	s.out = slices.DeleteFunc(s.out, func(o echo) bool { return now-o.at > echoLife })
+	if len(s.out) > 1 { // one may have gone to a peer that has since died
+		from.NeighbourLag.ObserveBacklog(now - s.out[1].at - s.out[1].to.RTT)
+	}
 	if e.received-s.latest.received < echoBytes || now-s.latest.at < echoGap || !e.busy() {
 		return
 	}
 	e.lastID++
 	s.latest = echo{from, e.lastID, now, e.received}
-	s.out = env.AppendLatest(s.out, maxEchoes, s.latest)
+	s.out = append(s.out, s.latest)
 	e.uplink.Send(from, wire.Control, &wire.Probe{ID: e.lastID})
 }
 

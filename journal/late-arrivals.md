@@ -140,6 +140,9 @@ The rate at full size cannot be told from the earlier ones, which were 9 of one 
 | 283101425 | A node that does not list a producer becomes unready 0.4 s late. |
 | 283101444 | By its faults, a producer behind NAT is cut off with one reachable node. |
 
+At `827926a4`, `fast-chain-faults` at 500 nodes has no late arrival on seed 9101, which had one. Its worst block's p95 is 0.61 s, and its upload 1.61. No change here aimed at that node, so take it for timing.
+`long-partition` and `outages` keep every promise at 120 nodes, on seed 9301.
+
 ## What is left
 
 | cause | seeds | why |

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh"
+	"github.com/larkcast/larkcast/internal/core/mesh/bandwidth"
 	"github.com/larkcast/larkcast/internal/core/mesh/nettest"
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/env"
@@ -26,7 +27,7 @@ func TestAHiddenNodeThatWakesCallsOnlyItsSentry(t *testing.T) {
 		BehindSentries: true, Bootstrap: []netip.AddrPort{sentry}, Remembered: []netip.AddrPort{earlier},
 		Send: func(d wire.Datagram) { sent[d.Addr]++ },
 	})
-	m.Start(func() bool { return false })
+	m.Start(bandwidth.NoTraffic())
 	for _, paused := range []bool{false, true, false} {
 		host.Paused = paused
 		host.Turn(func() {})

@@ -27,7 +27,7 @@ const (
 func (f *Fetcher) order(now env.Time) (urgent, rest []*Target) {
 	var finishing, inTime, late []*Target
 	rate, at, slack := f.rate(), now, liveFor
-	outpaced := min(f.link.published.rate(now, chainMemory), f.link.latestRate) > outpacedBy*rate // a chain that has slowed down does not
+	outpaced := min(f.link.published.Rate(now, chainMemory), f.link.latestRate) > outpacedBy*rate // a chain that has slowed down does not
 	blocks := inTurns(collecting(f.lanes[live].open))
 	current := furthest(blocks, now)
 	for _, t := range blocks {

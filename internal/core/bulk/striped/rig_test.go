@@ -54,7 +54,9 @@ func newRig(peers, depth int) *rig {
 		}
 	}})
 	r.strategy = New(spread.Parts{Env: e, Suite: suite.Real(), Table: r, NeighbourLag: crowd, Uplink: r.link, Ledger: r, Handed: func(block.Ref, int) {}}).(*strategy)
-	r.estimator.Start(r, r.link, r.Busy)
+	traffic := bandwidth.NoTraffic()
+	traffic.Busy = r.Busy
+	r.estimator.Start(r, r.link, traffic)
 	return r
 }
 

@@ -11,7 +11,7 @@ import (
 
 func TestTheDownlinksTrainsWaitForCatchUpButNotForEver(t *testing.T) {
 	r := newRig(1, 0, pipe{mbit: 50, queue: 1 << 20})
-	r.Full = func() bool { return true }
+	r.traffic.Full = func() bool { return true }
 	if r.run(8 * time.Second); r.BytesReceived() > 10_000 || r.mbits()[0] < 40 {
 		t.Errorf("%d bytes came meanwhile, and the estimates are %v", r.BytesReceived(), r.mbits())
 	}
@@ -24,7 +24,7 @@ func TestTheDownlinksTrainsWaitForCatchUpButNotForEver(t *testing.T) {
 func TestATrainDoesNotWaitForCatchUpThatOutrunsTheEstimate(t *testing.T) {
 	r := newRig(0, 0, pipe{mbit: 3, queue: 64_000})
 	r.run(time.Minute)
-	r.Full, r.down = func() bool { return true }, gigabit
+	r.traffic.Full, r.down = func() bool { return true }, gigabit
 	far := r.peers[0]
 	for range 100 {
 		far.link.Queue(uplink.Run{To: far.tested, Class: wire.CatchUp, Messages: slices.Repeat([]wire.Message{shred}, 16)})

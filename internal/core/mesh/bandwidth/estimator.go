@@ -29,27 +29,37 @@ type Config struct {
 	Remembered Memory
 }
 
+// Traffic is all that the services tell the link. It measures the rates for them, and each keeps its own control law.
+type Traffic struct {
+	// Busy reports that a block is arriving, which a train would delay.
+	Busy func() bool
+	// Reserved reports that the uplink is needed for data that would be lost behind a train. None is sent meanwhile.
+	Reserved func() bool
+	// Full reports that catch-up fills the downlink, and knows its rate from that. A train waits for it to end.
+	Full func() bool
+	// BlockDemand and VoteDemand return the bytes a second of the latest blocks and votes, whether or not they have come.
+	BlockDemand, VoteDemand func() float64
+	// Backlog returns the bytes of the blocks that the node is fetching.
+	Backlog func() int
+}
+
+// NoTraffic returns that of a node without services.
+func NoTraffic() Traffic {
+	no, none := func() bool { return false }, func() float64 { return 0 }
+	return Traffic{Busy: no, Reserved: no, Full: no, BlockDemand: none, VoteDemand: none, Backlog: func() int { return 0 }}
+}
+
 // Estimator implements uplink.Estimator.
 type Estimator struct {
-	// Reserved, if set, reports that the uplink is needed for data that would be lost behind a train. None is sent meanwhile.
-	Reserved func() bool
-	// Full, if set, reports that catch-up fills the downlink, and knows its rate from that. A train waits for it to end.
-	Full func() bool
 	// Tell is called when peers must learn of the rates at once, or their next push may cut the node off or leave out its votes.
 	Tell func()
 	// OnTCP reports whether the node depends on TCP.
 	OnTCP func() bool
-	// Demand returns the bytes a second of the latest blocks, or of the votes if that is more, whether or not they have come.
-	Demand func() float64
-	// VoteDemand is the same for the votes alone.
-	VoteDemand func() float64
-	// Backlog returns the bytes of the blocks that the node is fetching.
-	Backlog func() int
 
-	env    *env.Env
-	table  peer.Table
-	uplink uplink.Sender
-	busy   func() bool
+	env     *env.Env
+	table   peer.Table
+	uplink  uplink.Sender
+	traffic Traffic
 
 	up, down direction
 	lastID   uint16 // of trains and probes
@@ -111,16 +121,14 @@ func New(c Config) *Estimator {
 	e.up.sampler.period, e.down.sampler.period = upProbePeriod, downProbePeriod
 	e.up.majority, e.down.majority = upMajority, downMajority
 	e.up.cuts, e.down.cuts = "link_cuts", "link_down_cuts"
-	none := func() float64 { return 0 }
-	e.Demand, e.VoteDemand, e.Backlog, e.Tell = none, none, func() int { return 0 }, func() {}
-	e.OnTCP = func() bool { return false }
+	e.traffic, e.Tell, e.OnTCP = NoTraffic(), func() {}, func() bool { return false }
 	e.recall(c.Remembered)
 	return e
 }
 
-// Start begins to measure. Trains wait while busy reports that a block is arriving.
-func (e *Estimator) Start(table peer.Table, sender uplink.Sender, busy func() bool) {
-	e.table, e.uplink, e.busy = table, sender, busy
+// Start begins to measure.
+func (e *Estimator) Start(table peer.Table, sender uplink.Sender, traffic Traffic) {
+	e.table, e.uplink, e.traffic = table, sender, traffic
 	for _, d := range []*direction{&e.up, &e.down} {
 		d.pause, d.followUps = firstPause, followUps
 		d.timer = e.env.After(e.spread(firstPause), func() { e.onTimer(d) })

@@ -33,7 +33,7 @@ func (e *Estimator) sendFan() {
 	d, now := &e.up, e.env.Now()
 	f, count := &d.fan, leastFan*d.count()
 	tested := alike(d.rate, f.single) && now-f.began < fanPause
-	if tested || e.table == nil || count > longTrain || e.reserved() || d.peak() == d.rate && uplink.Duration(e.uplink.Backlog(wire.Live), d.rate) < fullFor {
+	if tested || e.table == nil || count > longTrain || e.traffic.Reserved() || d.peak() == d.rate && uplink.Duration(e.uplink.Backlog(wire.Live), d.rate) < fullFor {
 		return
 	}
 	peers := slices.DeleteFunc(slices.Clone(e.table.Within(ident.Subtree{})), func(p *peer.Peer) bool { return !p.Usable(now) || p.TCP })

@@ -74,7 +74,7 @@ func TestTheRateFollowsAFallWithoutATrainAndTheRecoveryToo(t *testing.T) {
 	seeds(t, "to a tenth", func(t *testing.T, seed byte) {
 		healthy := pipe{mbit: 100, queue: 1 << 20}
 		r := settled(seed, healthy, pipe{mbit: 10, queue: 64_000})
-		r.Reserved = func() bool { return true }
+		r.traffic.Reserved = func() bool { return true }
 		if r.saturate(500 * ms); r.mbits()[0] > 20 || !r.Congestion().Limited {
 			t.Errorf("seed %d: %v Mbit/s after the fall", seed, r.mbits())
 		}
@@ -108,7 +108,7 @@ func TestAPolicerIsRememberedBetweenBlocksAndToldToPeers(t *testing.T) {
 func TestABlockLeavesOnWhatATokenBucketHasSaved(t *testing.T) {
 	seeds(t, "8 Mbit", func(t *testing.T, seed byte) {
 		r := settled(seed, gigabit, pipe{mbit: 8, burst: 4 << 20, queue: 64_000})
-		r.Reserved = func() bool { return true }
+		r.traffic.Reserved = func() bool { return true }
 		r.saturate(time.Second)
 		r.run(5 * time.Second)
 		before := r.delivered()
@@ -133,7 +133,7 @@ func TestAPolicedDownlinkIsMeasuredByWhatGoesMissing(t *testing.T) {
 		r := settled(seed, gigabit, gigabit)
 		r.down = policer
 		for _, p := range r.peers {
-			p.Reserved = func() bool { return true } // they send no trains
+			p.traffic.Reserved = func() bool { return true } // they send no trains
 		}
 		r.receive()
 		if _, told := r.Lasting(); told < 15*wire.Mbit || told > 30*wire.Mbit {
@@ -158,7 +158,7 @@ func TestRandomLossDoesNotSlowABusyLink(t *testing.T) {
 	for _, loss := range []float64{0.1, 0.25} {
 		seeds(t, fmt.Sprint(loss), func(t *testing.T, seed byte) {
 			r := settled(seed, pipe{mbit: 30, queue: 1 << 20}, pipe{mbit: 30, queue: 1 << 20, loss: loss})
-			r.Reserved = func() bool { return true }
+			r.traffic.Reserved = func() bool { return true }
 			r.saturate(8 * time.Second)
 			if mbit, _ := r.saturate(5 * time.Second); mbit < 0.9*30*(1-loss) {
 				t.Errorf("seed %d: %.1f Mbit/s came", seed, mbit)
@@ -171,7 +171,7 @@ func TestRandomLossDoesNotSlowABusyLink(t *testing.T) {
 func TestRandomLossDoesNotSlowASingleFlow(t *testing.T) {
 	seeds(t, "a quarter", func(t *testing.T, seed byte) {
 		r := settled(seed, pipe{mbit: 30, queue: 1 << 20}, pipe{mbit: 30, queue: 1 << 20, loss: 0.25})
-		r.Reserved, r.receivers = func() bool { return true }, r.contacts[:1]
+		r.traffic.Reserved, r.receivers = func() bool { return true }, r.contacts[:1]
 		r.saturate(3 * time.Second)
 		if mbit, _ := r.saturate(3 * time.Second); mbit < 0.85*30*0.75 {
 			t.Errorf("seed %d: %.1f Mbit/s came", seed, mbit)
@@ -235,7 +235,7 @@ func TestAnOutageLeavesNoCeiling(t *testing.T) {
 	seeds(t, "a second", func(t *testing.T, seed byte) {
 		healthy := pipe{mbit: 30, queue: 1 << 20}
 		r := settled(seed, healthy, healthy)
-		r.Reserved = func() bool { return true }
+		r.traffic.Reserved = func() bool { return true }
 		r.saturate(time.Second)
 		r.up.loss = 1
 		r.saturate(time.Second)

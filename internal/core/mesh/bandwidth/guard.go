@@ -126,7 +126,7 @@ func (e *Estimator) heedGuard(at env.Time, carrier wire.Type, bytes int) {
 		e.down.guarded = true
 		e.Tell()
 	case e.down.guarded && e.down.limits(now):
-		e.guard.allowFor(e.Backlog())
-		e.down.found, e.down.until = max(e.guard.limit(), guardRoom*e.Demand()), min(e.down.until, e.guard.until)
+		e.guard.allowFor(e.traffic.Backlog())
+		e.down.found, e.down.until = max(e.guard.limit(), guardRoom*max(e.traffic.BlockDemand(), e.traffic.VoteDemand())), min(e.down.until, e.guard.until)
 	}
 }

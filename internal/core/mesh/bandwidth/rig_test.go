@@ -90,7 +90,7 @@ func (r *rig) add(toldMbit float64, link pipe) *node {
 			return wire.Datagram{Size: wire.Size(m) + wire.MaxEnvelope}, true
 		}})
 	n.pump = r.clock.NewTimer(func() {})
-	n.Start(n, n.link, func() bool { return false })
+	n.Start(n, n.link, NoTraffic())
 	r.nodes[n.self] = n
 	return n
 }

@@ -43,7 +43,7 @@ func (e *Estimator) receivedOverTCP(from *peer.Peer) {
 	if len(s.out) > 1 { // one may have gone to a peer that has since died
 		from.NeighbourLag.ObserveBacklog(now - s.out[1].at - s.out[1].to.RTT)
 	}
-	if e.received-s.latest.received < echoBytes || now-s.latest.at < echoGap || !e.busy() {
+	if e.received-s.latest.received < echoBytes || now-s.latest.at < echoGap || !e.traffic.Busy() {
 		return
 	}
 	e.lastID++

@@ -20,15 +20,13 @@ type sentTrain struct {
 	received int
 }
 
-func (e *Estimator) linkBusy() bool { return e.busy() || e.uplink.Backlog(wire.Live) > 0 }
-
-func (e *Estimator) reserved() bool { return e.Reserved != nil && e.Reserved() }
+func (e *Estimator) linkBusy() bool { return e.traffic.Busy() || e.uplink.Backlog(wire.Live) > 0 }
 
 // catchingUp reports whether catch-up fills the downlink. Answers also wait at peers that keep to an estimate which is too low,
 // but their bursts then outrun it.
 func (e *Estimator) catchingUp(d *direction) bool {
 	outran := e.bursts.outran > 0 && e.env.Now()-e.bursts.outran < fullFor
-	return d == &e.down && e.Full != nil && e.Full() && !outran
+	return d == &e.down && e.traffic.Full() && !outran
 }
 
 func (e *Estimator) lagging() bool { return e.env.Lag() > noisyLag }
@@ -38,7 +36,7 @@ func (e *Estimator) onTimer(d *direction) {
 		e.schedule(d, open) // the train was lost or declined, or waits in a deep queue
 		return
 	}
-	if d == &e.up && e.reserved() || d == &e.down && e.Congestion().Guarded { // a train would trip the guard
+	if d == &e.up && e.traffic.Reserved() || d == &e.down && e.Congestion().Guarded { // a train would trip the guard
 		d.timer.Reset(quietPoll)
 		return
 	}
@@ -140,7 +138,7 @@ func (e *Estimator) schedule(d *direction, v verdict) {
 		return
 	}
 	d.timer.Reset(e.spread(d.pause))
-	d.pause, d.followUps = min(3*d.pause, lastPause), followUps
+	d.pause, d.followUps = env.Backoff{First: firstPause, Last: lastPause, Factor: 3}.Next(d.pause), followUps
 }
 
 // onCongestion brings the next train forward.
@@ -194,7 +192,7 @@ func (e *Estimator) onAsk(from *peer.Peer, m *wire.TrainAsk) {
 	up, _ := e.Lasting()
 	count := min(max(int(m.Count), shortTrain), trainLength(up, maxSpan/2))
 	share := up * servedShare
-	if e.uplink.Backlog(wire.Live) > 0 || e.reserved() ||
+	if e.uplink.Backlog(wire.Live) > 0 || e.traffic.Reserved() ||
 		!e.served.Take(e.env.Now(), float64(count*fullDatagram), share, max(4*share, 2*shortTrain*fullDatagram)) {
 		e.env.Count("link_trains_declined")
 		return

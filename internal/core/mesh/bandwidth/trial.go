@@ -21,12 +21,12 @@ func (t *trials) carried(bytes int) {
 // withholdsVotes reports whether a direction is the downlink, and has a limit from loss for which peers may leave out votes.
 // They stay well within it, so it hardly grows with use.
 func (e *Estimator) withholdsVotes(d *direction) bool {
-	return d == &e.down && !d.guarded && e.VoteDemand() > fullShare*d.sustained(e.env.Now())
+	return d == &e.down && !d.guarded && e.traffic.VoteDemand() > fullShare*d.sustained(e.env.Now())
 }
 
 // tryWithoutLimit ends such a limit if a train has come at a rate that has room for the votes.
 func (e *Estimator) tryWithoutLimit(came float64) {
-	now, demand := e.env.Now(), e.VoteDemand()
+	now, demand := e.env.Now(), e.traffic.VoteDemand()
 	if alikeShare*came > max(demand, e.down.sustained(now)) && e.trials.failed.Take(now, 1, 1/longestHold.Seconds(), mostTries) {
 		e.down.until, e.trials.toPass = 0, int(demand*fullFor.Seconds())
 		e.Tell()

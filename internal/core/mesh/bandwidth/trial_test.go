@@ -10,10 +10,10 @@ import (
 
 // dip has a downlink of 100 Mbit/s fall under votes, with or without trains that see that, and then become another.
 func (r *rig) dip(seen bool, then pipe) {
-	r.VoteDemand = func() float64 { return 35 * wire.Mbit }
+	r.traffic.VoteDemand = func() float64 { return 35 * wire.Mbit }
 	r.down = pipe{mbit: 2, queue: 25_000}
 	for _, p := range r.peers {
-		p.Reserved = func() bool { return !seen }
+		p.traffic.Reserved = func() bool { return !seen }
 	}
 	if r.receive(); seen {
 		r.run(5 * time.Second)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh"
+	"github.com/larkcast/larkcast/internal/core/mesh/bandwidth"
 	"github.com/larkcast/larkcast/internal/core/mesh/nettest"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
@@ -73,7 +74,7 @@ func (n *Node) Restart() {
 		Listen: n.addr, Bootstrap: []netip.AddrPort{address(0)}, Send: n.send,
 	})
 	n.register(n)
-	n.Do(func() { n.Start(func() bool { return false }) })
+	n.Do(func() { n.Start(bandwidth.NoTraffic()) })
 }
 
 // Suspend stops the node for a time. What is sent to it meanwhile is lost.

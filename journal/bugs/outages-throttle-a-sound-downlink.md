@@ -17,7 +17,7 @@ The limit that grew with use is deleted: [it tripped real guards again](udp-floo
 
 ## Test
 
-`TestOutagesAmidBlocksLeaveASoundDownlinkFast` failed without the fix. `TestOnlyABarAfterTheLargestBurstSetsALastingLimit` and `TestAGuardsLimitMakesRoomForTheLoad` hold the two rules.
+`TestOutagesAmidBlocksLeaveASoundDownlinkFast` failed without the fix. `TestOnlyABarAfterTheLargestBurstSetsALastingLimit` and `TestAFiltersLimitMakesRoomForTheLoad` hold the two rules.
 The tester's script holds with two outages and with eight.
 
 ## A bug in the fix

@@ -57,7 +57,7 @@ const (
 	Sentry                                // it is a sentry for the receiver
 	Twin                                  // it has seen two runs of the receiver's key take turns
 	NewPorts                              // a dial-back from a new port has reached it
-	Guarded                               // a guard against floods has barred its downlink, so it wants short bursts
+	Filtered                              // a flood filter has barred its downlink, so it wants short bursts
 	firstUnknownFlag
 )
 

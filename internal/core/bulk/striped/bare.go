@@ -14,8 +14,8 @@ const barePush = 1
 // bareBurst is the most bytes by which it lets a push run ahead, since the answers to its pulls are in the queue too.
 const bareBurst = 150_000
 
-// guardedBurst is that of a node behind a guard against floods. More trips smaller guards.
-const guardedBurst = 10_000
+// filteredBurst is that of a node behind a flood filter. More trips smaller filters.
+const filteredBurst = 10_000
 
 func (n *node) behind() bool { return n.Behind != nil && n.Behind() }
 
@@ -24,8 +24,8 @@ func (n *node) adviceToGive() advice {
 	if n.behind() {
 		a.push, a.burst = barePush, min(a.burst, bareBurst)
 	}
-	if n.Uplink.Congestion().Guarded {
-		a.burst = guardedBurst
+	if n.Uplink.Congestion().Filtered {
+		a.burst = filteredBurst
 	}
 	return a
 }

@@ -157,17 +157,17 @@ const (
 	// A pause counts for at most idleFactor times what the loads before it took at the pace. Several add up to longestBusy.
 	// More finds the limit of a half-idle link in fewer cuts, and underrates one that is used in bursts.
 	idleFactor, longestBusy = 8, 50 * time.Millisecond
-	// A guard against floods is taken to bar a node for leastBar to longestBar. A longer bar makes blocks late whatever the node does.
+	// A flood filter is taken to bar a node for leastBar to longestBar. A longer bar makes blocks late whatever the node does.
 	leastBar, longestBar = 2 * time.Second, 10 * time.Second
-	// What trips it is leastFlood bytes, at burstiness times the last second's rate. Less takes more outages for a guard.
+	// What trips it is leastFlood bytes, at burstiness times the last second's rate. Less takes more outages for a filter.
 	leastFlood, burstiness = longTrain * fullDatagram, 3
 	// Trains are so rare that few outages begin amid one, so leastTrainFlood is enough there.
 	leastTrainFlood = shortTrain / 2 * fullDatagram
-	// A guarded peer is sent guardedTurn datagrams back to back. More trips smaller guards, and fewer takes more system calls.
-	guardedTurn = 8
-	// Its limit is guardRoom times the rate that had come, or the load since. Less makes blocks slower, and more trips smaller guards again.
-	// At least leastGuarded bytes a second count as having come. The shortest limit lasts briefGuard, for half of which peers are told of it.
-	guardRoom, leastGuarded, briefGuard = 2, 4 * wire.Mbit, 2 * lastingHold
+	// A filtered peer is sent filteredTurn datagrams back to back. More trips smaller filters, and fewer takes more system calls.
+	filteredTurn = 8
+	// Its limit is filterRoom times the rate that had come, or the load since. Less makes blocks slower, and more trips smaller filters again.
+	// At least leastFiltered bytes a second count as having come. The shortest limit lasts briefFilter, for half of which peers are told of it.
+	filterRoom, leastFiltered, briefFilter = 2, 4 * wire.Mbit, 2 * lastingHold
 	// Until a second bar, it brings all the blocks that the node lacks within backlogTime.
 	backlogTime = longestBar / 2
 	// An overrun of under briefTime corrects no limit, and so long a silence is no outage.

@@ -77,11 +77,11 @@ type Estimator struct {
 	// and a few more, or chance loss would use them up.
 	overtaken float64
 
-	underrated stretch // of the downlink
-	bursts     bursts
-	guard      guard
-	echoes     echoes
-	series     series
+	underrated  stretch // of the downlink
+	bursts      bursts
+	floodFilter floodFilter
+	echoes      echoes
+	series      series
 	// limitedUntil is when DownlinkLimits may next bring a train forward.
 	limitedUntil env.Time
 	trials       trials
@@ -191,7 +191,7 @@ func (e *Estimator) ReceivedRun(from *peer.Peer, carrier wire.Type, n, bytes int
 		return
 	}
 	e.noteArrival(from, carrier, n, bytes)
-	e.heedGuard(e.env.Now()-waited, carrier, bytes)
+	e.heedFilter(e.env.Now()-waited, carrier, bytes)
 	if carrier.Family() == wire.FamilyLink {
 		return // trains overflow queues on purpose
 	}

@@ -68,7 +68,7 @@ func (e *Estimator) Left(t uplink.Turn) {
 		return
 	}
 	if t.Class != wire.Control { // which may need no answer
-		e.guard.sent(t.At)
+		e.floodFilter.sent(t.At)
 	}
 	// What no report will name is taken to fare like the next turn that one does.
 	e.unsampled = min(e.unsampled, shortTrain*fullDatagram) + t.Bytes
@@ -255,7 +255,7 @@ func (e *Estimator) alone(with *peer.Peer) bool {
 
 // Congestion implements uplink.Feedback.
 func (e *Estimator) Congestion() uplink.Congestion {
-	return uplink.Congestion{Limited: e.up.sustained(e.env.Now()) < e.up.rate || e.up.peak() > e.up.rate, Guarded: e.down.guarded && e.down.limits(e.env.Now())}
+	return uplink.Congestion{Limited: e.up.sustained(e.env.Now()) < e.up.rate || e.up.peak() > e.up.rate, Filtered: e.down.filtered && e.down.limits(e.env.Now())}
 }
 
 // FlowRate implements uplink.Feedback.
@@ -276,8 +276,8 @@ func (e *Estimator) FlowRate(to *peer.Peer) float64 {
 
 // ShortTurn implements uplink.Feedback.
 func (e *Estimator) ShortTurn(to *peer.Peer) (datagrams int, ok bool) {
-	if to.Guarded {
-		return guardedTurn, true
+	if to.Filtered {
+		return filteredTurn, true
 	}
 	if f := e.flows.Find(to); f != nil && f.depth.shallow(e.env.Now()) {
 		return f.depth.longest, true

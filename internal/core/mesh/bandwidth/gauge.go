@@ -46,8 +46,8 @@ type gauge struct {
 	hold         time.Duration // for which it outlasts its last use
 	// The rate grows while it is used without loss, and has doubled once that amounts to patience.
 	used, patience time.Duration
-	// guarded says that a guard against floods has set the rate, which then does not grow with use.
-	guarded bool
+	// filtered says that a flood filter has set the rate, which then does not grow with use.
+	filtered bool
 
 	// debt is the bytes that have been offered beyond the found rate, as of the latest load. With no limit it fades in burstTime.
 	debt   float64
@@ -155,7 +155,7 @@ func (g *gauge) tolerated(now env.Time) float64 {
 
 // grow takes a load that has passed unharmed. It counts if the limit held it back.
 func (g *gauge) grow(l load) {
-	if took := uplink.Duration(l.bytes, l.pace); g.limits(l.at) && !g.guarded && 2*l.span < 3*took {
+	if took := uplink.Duration(l.bytes, l.pace); g.limits(l.at) && !g.filtered && 2*l.span < 3*took {
 		if g.used, g.until = g.used+took, max(g.until, l.at+g.hold); g.sustained(l.at) > outgrown*g.found {
 			g.until = 0
 		}
@@ -196,7 +196,7 @@ func (g *gauge) cut(now env.Time) {
 		g.patience = leastPatience
 	}
 	g.hold = min(g.hold+wasteRatio*uplink.Duration(o.bytes-int(o.delivered), rate), longestHold)
-	g.cutLoss, g.guarded = o.loss(), false
+	g.cutLoss, g.filtered = o.loss(), false
 	g.found, g.until, g.used, g.burst, g.debt = rate, now+g.hold, 0, o.ahead, o.ahead
 }
 

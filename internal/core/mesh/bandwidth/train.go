@@ -36,7 +36,7 @@ func (e *Estimator) onTimer(d *direction) {
 		e.schedule(d, open) // the train was lost or declined, or waits in a deep queue
 		return
 	}
-	if d == &e.up && e.traffic.Reserved() || d == &e.down && e.Congestion().Guarded { // a train would trip the guard
+	if d == &e.up && e.traffic.Reserved() || d == &e.down && e.Congestion().Filtered { // a train would trip the filter
 		d.timer.Reset(quietPoll)
 		return
 	}

@@ -21,7 +21,7 @@ func (t *trials) carried(bytes int) {
 // withholdsVotes reports whether a direction is the downlink, and has a limit from loss for which peers may leave out votes.
 // They stay well within it, so it hardly grows with use.
 func (e *Estimator) withholdsVotes(d *direction) bool {
-	return d == &e.down && !d.guarded && e.traffic.VoteDemand() > fullShare*d.sustained(e.env.Now())
+	return d == &e.down && !d.filtered && e.traffic.VoteDemand() > fullShare*d.sustained(e.env.Now())
 }
 
 // tryWithoutLimit ends such a limit if a train has come at a rate that has room for the votes.

@@ -29,7 +29,7 @@ func (o *Overlay) claimsFor(c *contact) wire.Claims {
 	told.Flags |= flagIf(o.Reachable(), wire.Reachable) | flagIf(o.join.settled, wire.Settled) |
 		flagIf(o.crowdedFor(c), wire.Crowded) | flagIf(o.reach.undecided(), wire.Undecided) | c.past
 	told.Flags |= flagIf(o.reach.openToNewPorts(), wire.NewPorts) | flagIf(o.puncher.claimed, wire.Punchable)
-	told.Flags |= flagIf(o.transport.uplink.Congestion().Guarded, wire.Guarded)
+	told.Flags |= flagIf(o.transport.uplink.Congestion().Filtered, wire.Filtered)
 	// A node that is dialed for the table is told so at once, which saves a second ping.
 	c.toldKeep = c.chosen || o.needs(c) || !c.introduced && o.finder.dialing[c.Addr] || o.transport.behindSentries && o.isSentry(c.Addr)
 	told.Flags |= flagIf(c.toldKeep, wire.Keep) | flagIf(o.private(c), wire.Sentry) | flagIf(c.Twin && o.env.Now()-c.opened < twinFor, wire.Twin)
@@ -162,7 +162,7 @@ func (o *Overlay) believe(c *contact, told wire.Claims) {
 	if told.Flags.Has(wire.NewPorts) {
 		o.reach.notePeerOpen()
 	}
-	c.Links, c.Guarded = told.Links, told.Flags.Has(wire.Guarded)
+	c.Links, c.Filtered = told.Links, told.Flags.Has(wire.Filtered)
 	o.reach.onAdvertised(c, told.Addr)
 	c.flags, c.run, c.introduced = told.Flags, told.Run, true
 	o.callers.revise(c)

@@ -96,7 +96,7 @@ func (s *starvation) preferTCP(e *env.Env, failedBefore bool) {
 	s.prefer, s.had, s.began, s.holdEnds = true, 0, e.Now(), e.Now()+s.hold
 }
 
-// onLeftUDP has a node stay on TCP whose UDP fails again and again, as behind a guard against floods.
+// onLeftUDP has a node stay on TCP whose UDP fails again and again, as behind a flood filter.
 func (o *Overlay) onLeftUDP() {
 	if s := &o.starvation; !s.prefer && !s.relapses.Take(o.env.Now(), 1, 1/preferBackoff.First.Seconds(), freeRelapses) {
 		s.preferTCP(o.env, true)

@@ -24,8 +24,8 @@ type Peer struct {
 
 	// UpKbit and DownKbit are the rates that the peer claims. Zero is unknown.
 	UpKbit, DownKbit uint32
-	// Guarded says that a burst may have the peer cut off for seconds, by a guard against floods.
-	Guarded bool
+	// Filtered says that a burst may have the peer cut off for seconds, by a flood filter.
+	Filtered bool
 	// TCP says that the session travels in a TCP connection, which paces and repairs it.
 	TCP bool
 	// Depth is the depth of the subtree that the peer says it knows completely.

@@ -72,8 +72,8 @@ type Sender interface {
 type Congestion struct {
 	// Limited says that the uplink has lately been given more than it carries. Its rate is now what it delivered then.
 	Limited bool
-	// Guarded says that the node may be cut off for seconds if more comes than the downlink's rate.
-	Guarded bool
+	// Filtered says that the node may be cut off for seconds if more comes than the downlink's rate.
+	Filtered bool
 }
 
 // WireSize returns the most that sending some messages puts on the wire.

@@ -9,13 +9,13 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// guard watches for a defence against floods, which answers a burst by dropping all that comes for seconds. A gauge takes
+// floodFilter watches for a defence against floods, which answers a burst by dropping all that comes for seconds. A gauge takes
 // that for an outage.
 //
-// An outage can begin amid a burst too. But a guard lets no larger burst pass than the one that trips it.
-// Invariant: a limit outlasts briefGuard only if none has passed since the last bar, and it leaves room for the load
+// An outage can begin amid a burst too. But a filter lets no larger burst pass than the one that trips it.
+// Invariant: a limit outlasts briefFilter only if none has passed since the last bar, and it leaves room for the load
 // and for the blocks and votes that are due. So a wrong verdict makes none too late.
-type guard struct {
+type floodFilter struct {
 	// came is as of at, and most the highest since the last bar.
 	came, most inflow
 	at         env.Time
@@ -37,14 +37,14 @@ type guard struct {
 type inflow struct{ burst, recent float64 }
 
 // sent takes a turn that leaves. A network that is merely idle would answer it.
-func (g *guard) sent(at env.Time) {
+func (g *floodFilter) sent(at env.Time) {
 	if g.unanswered <= g.at && at-g.at > leastBar/2 {
 		g.unanswered = at
 	}
 }
 
 // add takes a datagram of which some bytes are data, and reports whether that sets a limit: it ends a bar which began amid a burst.
-func (g *guard) add(at env.Time, bytes, data int) (tripped bool) {
+func (g *floodFilter) add(at env.Time, bytes, data int) (tripped bool) {
 	silence := max(0, at-g.at)
 	switch {
 	case g.unanswered <= g.at || at-g.unanswered <= leastBar/2:
@@ -70,7 +70,7 @@ func (g *guard) add(at env.Time, bytes, data int) (tripped bool) {
 
 // barred takes the end of a silence, and reports whether it has set a limit. Outages often begin just after a small block,
 // so that takes two in a row.
-func (g *guard) barred(now env.Time) bool {
+func (g *floodFilter) barred(now env.Time) bool {
 	bytes := g.came.burst * burstTime.Seconds()
 	if bytes <= leastTrainFlood || g.came.burst <= burstiness*g.came.recent {
 		return false
@@ -84,16 +84,16 @@ func (g *guard) barred(now env.Time) bool {
 	return true
 }
 
-// trip sets the limit. After what looks like an outage it lasts only for the missed blocks, in case the guard is new.
-func (g *guard) trip(now env.Time) {
-	rate := guardRoom * max(g.came.recent, leastGuarded)
+// trip sets the limit. After what looks like an outage it lasts only for the missed blocks, in case the filter is new.
+func (g *floodFilter) trip(now env.Time) {
+	rate := filterRoom * max(g.came.recent, leastFiltered)
 	if g.at < g.until-lastingHold { // peers were keeping to the last one
 		rate = min(rate, alikeShare*g.limit())
 	}
 	switch {
 	case !alike(g.came.burst, g.most.burst) && !alike(g.came.recent, max(g.most.recent, leastTrainFlood)):
-		g.hold = briefGuard
-	case g.hold > briefGuard && now < g.until+longestHold:
+		g.hold = briefFilter
+	case g.hold > briefFilter && now < g.until+longestHold:
 		rate, g.hold = min(rate, g.limit()), lastPause
 	default:
 		g.hold = longestHold
@@ -102,31 +102,31 @@ func (g *guard) trip(now env.Time) {
 }
 
 // limit follows the load, and does not grow with use: each try of a higher rate would cut the node off again.
-func (g *guard) limit() float64 { return max(g.rate, guardRoom*g.mean, leastLimit) }
+func (g *floodFilter) limit() float64 { return max(g.rate, filterRoom*g.mean, leastLimit) }
 
-// allowFor makes room for the bytes that the node lacks, unless a second bar has borne the limit out. A guard would then bar the
+// allowFor makes room for the bytes that the node lacks, unless a second bar has borne the limit out. A filter would then bar the
 // node once more, but after one bar an outage is the likelier cause.
-func (g *guard) allowFor(backlog int) {
+func (g *floodFilter) allowFor(backlog int) {
 	if g.hold < lastPause {
 		g.rate = max(g.rate, float64(backlog)/backlogTime.Seconds())
 	}
 }
 
-// heedGuard takes a datagram, and keeps the downlink within the guard's limit.
-func (e *Estimator) heedGuard(at env.Time, carrier wire.Type, bytes int) {
+// heedFilter takes a datagram, and keeps the downlink within the filter's limit.
+func (e *Estimator) heedFilter(at env.Time, carrier wire.Type, bytes int) {
 	data := bytes
 	if carrier == wire.TypeTrain {
 		data = 0
 	}
-	again := e.guard.at < e.guard.until
+	again := e.floodFilter.at < e.floodFilter.until
 	switch now := e.env.Now(); {
-	case e.guard.add(at, bytes, data) && e.table != nil && (again || len(e.table.Within(ident.Subtree{})) > 1): // once, a lone peer may just have restarted
+	case e.floodFilter.add(at, bytes, data) && e.table != nil && (again || len(e.table.Within(ident.Subtree{})) > 1): // once, a lone peer may just have restarted
 		e.env.Count(e.down.cuts)
-		e.down.set(now, e.guard.limit(), e.guard.hold)
-		e.down.guarded = true
+		e.down.set(now, e.floodFilter.limit(), e.floodFilter.hold)
+		e.down.filtered = true
 		e.Tell()
-	case e.down.guarded && e.down.limits(now):
-		e.guard.allowFor(e.traffic.Backlog())
-		e.down.found, e.down.until = max(e.guard.limit(), guardRoom*max(e.traffic.BlockDemand(), e.traffic.VoteDemand())), min(e.down.until, e.guard.until)
+	case e.down.filtered && e.down.limits(now):
+		e.floodFilter.allowFor(e.traffic.Backlog())
+		e.down.found, e.down.until = max(e.floodFilter.limit(), filterRoom*max(e.traffic.BlockDemand(), e.traffic.VoteDemand())), min(e.down.until, e.floodFilter.until)
 	}
 }

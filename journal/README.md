@@ -3,7 +3,8 @@
 One page for each design decision: the problem, the options with their numbers, and what went wrong. The
 figures are those of the day. [docs/](../docs) describes the product as it is, and
 [performance.md](../docs/performance.md) has the current figures. A page marked † tells of a mechanism that has since been
-replaced, wholly or in part, and its first line names the successor. Older pages keep the words of their day.
+replaced, wholly or in part, and its first lines name the successor. The pages without it are the current decisions.
+Older pages keep [the words of their day](once-each.md#words). [Bugs](#bugs) have an index of their own.
 
 | page | subject |
 | --- | --- |
@@ -98,14 +99,14 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [disk-shares](disk-shares.md) | dividing the disk without eviction |
 | [fair-shares](fair-shares.md) | one greedy key, and a false age |
 | **Votes** | |
-| [votes-push](votes-push.md) † | crews of relays, since packets cost more than bytes |
+| [votes-push](votes-push.md) † | sets of relays, since packets cost more than bytes |
 | [votes-reports](votes-reports.md) | what a stream is told: `late`, exact counts, estimates, and times that nobody has a count of |
 | [votes-forwarded-counts](votes-forwarded-counts.md) | a voter's count that passes through nodes which have restarted since |
 | [votes-groups](votes-groups.md) | sending each node only what it reads, accounts of its losses, and what a reader of all still pays |
 | [votes-large](votes-large.md) | votes of up to 32 KiB are joined at each hop; votes lost in a jam; why a storm that all read is beyond slow machines |
 | [votes-groups-review](votes-groups-review.md) | a second model's trial of groups on real nodes, losses on full uplinks, and two false reports |
 | [votes-sought](votes-sought.md) | fetching votes for as long as peers keep them, and fingerprints for clocks that are set back |
-| [small-guards](small-guards.md) | short turns for a node behind a guard with a small burst |
+| [small-guards](small-guards.md) | short turns for a node behind a flood filter with a small burst |
 | [votes-recovery](votes-recovery.md) | tallies and filters, mute peers, and delivering at most once |
 | [votes-lease](votes-lease.md) † | a record on disk, so that no restart repeats a vote |
 | [votes-faults](votes-faults.md) † | what the random faults did to votes: fast clocks, lone voters, shuns |
@@ -124,8 +125,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [votes-give-way](votes-give-way.md) | votes pause for a block first, and take a low priority second |
 | [votes-gather](votes-gather.md) | gathering votes before spreading them |
 | [votes-urgent](votes-urgent.md) | an express for the votes that consensus waits for, and who decides which those are |
-| [votes-spot-checks](votes-spot-checks.md) | finding a mute relay, longer terms, and the nearest of a crew |
-| [votes-crew-under-lag](votes-crew-under-lag.md) | a longer tick in place of a larger crew |
+| [votes-spot-checks](votes-spot-checks.md) | finding a mute relay, longer terms, and the nearest of a relay set |
+| [votes-crew-under-lag](votes-crew-under-lag.md) | a longer tick in place of a larger relay set |
 | [votes-restart](votes-restart.md) | restarting in a vote storm, and the votes that a slow node is owed |
 | [deserted-nodes](deserted-nodes.md) | a node whose contacts are all beyond a partition |
 | [vector-verifier](vector-verifier.md) | our own batch verifier: its roofline, forgeries, AVX2, and why we believe it |
@@ -135,9 +136,10 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [core-structure](core-structure.md) | one core without I/O for the real node and the simulator |
 | [mesh](mesh.md) | how a service joins the mesh, and where it keeps its state for a peer |
 | [ask](ask.md) | one timeout, backoff and limit for questions to a peer, and the loops that stayed apart |
+| [once-each](once-each.md) | one pacer, backoff and meter; why the congestion controllers stay apart; old words and new |
 | [status](status.md) | making the status outside the public package, while `go doc` still shows its fields |
 | [lag](lag.md) | one signal for a node that is short of CPU |
-| [tcp](tcp.md) | a node without UDP: who picks the carrier, rates that TCP hides, and what the others pay |
+| [tcp](tcp.md) | a node without UDP: who picks the transport, rates that TCP hides, and what the others pay |
 | [growing-wire](growing-wire.md) | how the wire grows without a new version |
 | [one-release-back](one-release-back.md) | refusing older peers, and what went with them |
 | [addresses-that-move](addresses-that-move.md) | VPNs, stale flows, names that hang, reserved ranges, Kubernetes, and files that users write |

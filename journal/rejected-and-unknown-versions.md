@@ -1,5 +1,7 @@
 # Rejected blocks, and versions that a node does not know
 
+A rejected block is now passed by its header: see [passed-blocks](passed-blocks.md).
+
 ## The problems
 
 Both showed when a consensus engine was put on real nodes.

@@ -8,7 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// Each burst of block data closes the link for a while, as a guard against floods would. It works too often
+// Each burst of block data closes the link for a while, as a flood filter would. It works too often
 // for the node to be cut off, and too briefly for a round of polls to end.
 func TestANodeWhoseLinkFlickersIsUnreadyWhileItIsBehind(t *testing.T) {
 	t.Parallel()

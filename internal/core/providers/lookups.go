@@ -23,7 +23,7 @@ type pendingLookup struct {
 	found   func(holders []*peer.Peer)
 }
 
-// The lines of errands take turns, so that none starves another.
+// The lines of lookups take turns, so that none starves another.
 const (
 	awaited  = iota // searches whose callers wait for their end
 	followed        // those whose callers take early answers

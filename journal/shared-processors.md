@@ -15,7 +15,7 @@ The aims were 0.8 of `977975b4`'s p95 and CPU with 300 real nodes on 32 cores, 0
 
 The second figures are of the first run. Eighty nodes need 131 MB through their machine's tunnel, with no surplus at all. That run's typical node had them 0.43 s after the first word,
 which is 2.4 Gbit/s, about what a tunnel carries. A fifth of the processors were idle meanwhile. So we infer that these machines cannot give a median much under 0.6 s, whatever a node costs.
-Half as many nodes behind each tunnel would show whether that is right. The p95 is the worst tenth's median, which follows the steal (r = 0.75 and 0.86).
+[Half as many nodes behind each tunnel](where-the-time-goes.md#half-as-many-nodes-behind-each-tunnel) later gained nothing, so that was probably wrong. The p95 is the worst tenth's median, which follows the steal (r = 0.75 and 0.86).
 
 **At 300 nodes, the one disk.** Half of the nodes have rebuilt a block at 0.30 to 0.33 s and saved it at 0.47 to 0.51, together with all the others: 450 MB share a few flushes.
 With the folders in memory the p95 was 0.45 s, where the simulator gives 0.40, and the release 0.51. So 0.8 of the release's is about the protocol's own time.

@@ -35,6 +35,8 @@ The simulator charges a stripe as it leaves, so it never showed that. A producer
 
 The simulator shows only the other gain, that delegates are chosen by later news: a p95 of 0.712 and 0.682 s on two seeds, from 0.725 and 0.686.
 
+On real machines the slices have [run only with other changes](where-the-time-goes.md#half-as-many-nodes-behind-each-tunnel).
+
 ## Trusting relays with wide blocks
 
 Only one wide block in eight is [shared by one deadline](one-deadline.md), since its push always counts as slow. Without that rule the same seeds gave 0.702 and 0.697 s. We kept it.

@@ -118,7 +118,63 @@ Its means for the halves are 0.02 s at the producer, 0.06 until the first word, 
 They claimed their links, which their hosts cannot fill. Does [a measured rate](sustained-rate.md) spread that work, and where do the producer's 0.2 s go?
 The simulator's trains find the host's rate, so it does not show this, and one machine cannot carry two neighbourhoods at that rate. 64 machines of eight cores can.
 
+Four runs with the seed 9103, for 43 core-hours, at `54797c30` with switches. These machines had AVX-512. [That page](sustained-rate.md) has what they showed of relays and producers.
+
+| seconds, means of the first 90% | the machines' first run | rate unused | rate claimed | rate in the node's plan |
+| --- | --- | --- | --- | --- |
+| **p95; its limit is 0.50** | **0.96** | **0.86** | **0.95** | **0.79** |
+| at the producer | 0.15 | 0.08 | 0.07 | 0.05 |
+| until the first word | 0.09 | 0.09 | 0.09 | 0.08 |
+| receiving | 0.50 | 0.49 | 0.52 | 0.49 |
+| stolen from the last tenth | 19% | 40% | 44% | 25% |
+
+Cold memory costs the producer 0.08 s, and hardly shows elsewhere. Blocks before the faults took 0.55 to 0.6 s at the median.
+
 ## Half as many nodes behind each tunnel
 
 **The question, written before the run.** With 80 nodes on a machine, [its tunnel may be what bounds `larkspur`](shared-processors.md#what-bounds-the-time). Is that so, and what has the build gained over `977975b4` at 10,000 nodes?
 250 machines of four cores have the same processors, and twice the tunnels. They run both builds in turn, and the wide chain at twice its largest real size so far.
+
+The build is `27956a20`, with AVX-512, for 215 core-hours. The order was the wide chain (seed 9201), the release and the build (9202), then the build and the release (9203). The commands are as above.
+
+| seconds from the publish call | `larkspur`, 10,000 nodes, two runs | `977975b4` beside them | `wide-chain`, 250 nodes of four cores |
+| --- | --- | --- | --- |
+| **p95, and its limit** | **1.04 and 1.04, and 0.37** | **1.16 and 1.21** | **2.90, and 0.51** |
+| the typical arrival | 0.69, 0.69 | 0.82, 0.80 | 0.98 |
+| the slowest 1% | 1.53, 1.46 | 1.59, 1.73 | 3.77 |
+| *When half of the nodes, 90% and the last had the median block; the first run* | | | |
+| on the producer's disk | 0.03 | | 0.16 |
+| first word of it | 0.22, 0.26, 1.12 | | 0.26, 0.32, 0.44 |
+| enough shreds | 0.58, 0.77, 2.09 | | 0.90, 1.05, 1.66 |
+| rebuilt and hashed | 0.63, 0.81, 2.63 | | 0.94, 1.13, 2.14 |
+| saved | 0.68, 0.87, 2.74 | | 0.97, 1.21, 2.22 |
+| *Means of the first 90%, and of the last tenth* | | | |
+| waiting for the producer | 0.03, 0.03 | | 0.23, 0.23 |
+| waiting for the first relay | 0.17, 0.20 | | 0.10, 0.13 |
+| waiting for shreds | 0.39, 0.67 | | 0.79, 1.21 |
+| computing: the rebuild | 0.05, 0.14 | | 0.05, 0.14 |
+| on disk | 0.04, 0.12 | | 0.03, 0.09 |
+| within those, waiting for a processor | 0.17, 0.48 | | 0.10, 0.56 |
+| *Their machines' processors* | | | |
+| user code; kernel | 28%, 20%; 34%, 27% | | 13%, 11%; 22%, 22% |
+| stolen by the host | 11%, **42%** | | 12%, **35%** |
+| idle | 26%, 11% | | 53%, 32% |
+| upload; sessions; sends a second | 1.43; 201; 54 | 1.39; 407; 65 | 1.54; 153; 1,006 |
+| CPU for a node and block; memory at p95 | 76 ms; 72 MB | 91 ms; 67 MB | 594 ms; 558 MB |
+| promises | kept | kept | **one late arrival** |
+
+| `larkspur`, by what a machine's host took while blocks spread | machines | p50 | p95 |
+| --- | --- | --- | --- |
+| under 10% | 150, 147 | 0.66, 0.66 | 0.85, 0.83 |
+| 10 to 30% | 74, 75 | 0.71, 0.71 | 0.97, 0.98 |
+| more | 26, 28 | 0.92, 0.90 | 1.70, 1.62 |
+
+**`larkspur` takes 0.88 of the release's p95, 0.85 of its median and 0.84 of its CPU.** The aim was 0.7.
+
+**The tunnels were a wrong guess.** Twice as many left the median where it had been with AVX-512, at 0.69 s against 0.66, though these hosts stole twice as much. A typical node waits 0.17 s for a processor, on machines that are a quarter idle in the mean:
+forty nodes get their shreds in the same 0.3 s. So what stands in the way is [the CPU that a block costs](shared-processors.md#where-the-cpu-goes), half of it in kernels that also run the tunnel. The tail is stolen time.
+
+**The wide chain misses its 1.2 s on machines of four cores.** Its p95 is three blocks of fifteen. Two had producers that lost 44 and 55% of their processors: one took 0.99 s to save its block, and the shreds of both took three times as long as others'.
+Nobody can relay what its producer has not sent, and a stalled host cannot make the time up without overflowing its modem. The third block had a median of 1.02 s and a tail that we did not trace. The p95s of the other twelve were 1.0 to 1.9 s.
+
+The late arrival was a node that restarted on a machine which lost 56%. Its socket dropped 9% of the packets, and it saved two blocks a second against the chain's 1.25, so it was level after 12 s.

@@ -7,8 +7,9 @@ on four cores of a machine with a load of 30 to 220. So they show faults, and th
 
 | run | result |
 | --- | --- |
-| Ten nodes, twice for 28 minutes, once with `-race`, and again with `-race` after the fixes to TCP. A producer and a validator had no UDP, one node was forced to TCP, one took no calls, and one ran `977975b4`. UDP was blocked, blocked one way and policed. Nodes were cut off, paused and wiped, and all but one restarted. | No crash and no race. Each node ended every fault on the right transport, but one that was still on TCP 25 s after its block had ended, and back a minute later. That is not traced: it may have tried UDP on a peer that has none. The producer on TCP had 26 to 38 descriptors and 70 to 100 goroutines, which fell again after each rise. |
+| Ten nodes, twice for 28 minutes, once with `-race`, and for 20 with `-race` after the fixes to TCP. A producer and a validator had no UDP, one node was forced to TCP, one took no calls, and one ran `977975b4`. UDP was blocked, blocked one way and policed. Nodes were cut off, paused and wiped, and all but one restarted. | No crash and no race. Each node ended every fault on the right transport, but twice one took up to a minute to leave TCP. Both were `-race` builds that were short of CPU. That is not traced: their tries may have timed out, or gone to a peer that has no UDP. The producer on TCP had 26 to 38 descriptors and 70 to 100 goroutines, which fell again after each rise. |
 | Three servers and 40 nodes on TCP for ten minutes, eight paused and eight killed in each round, later with up to 50 junk connections a second | The first server kept 51 to 60 descriptors and 55 to 73 goroutines. With junk it had at most 279 and 282. It took at most 80 MB. |
+| Twelve nodes on TCP for five minutes, four of them paused at a time, with blocks of up to 1.5 MB | The slowest block at two other nodes, one of them on TCP, took 1.4 s. With junk the server stayed at 287 descriptors and 291 goroutines. |
 | `api` or `metrics` on the node's port in seven spellings, another program on it, and five restarts on it | The node starts each time. It does not take a port that is freed later. |
 | 256 topics among 12 nodes, and 128 among 24, with 3% loss, two nodes that take no calls, two on TCP and a validator | All 15,926 deliveries came, the slowest in 1.05 s. |
 | Eleven variants of `topics.txt` | All are read rightly. An empty file has no topics. |
@@ -81,6 +82,7 @@ An upgrade from `977975b4` now goes on to trusted nodes, header version 3, wide 
 | 720003 again, 720009 | An archive's wide block got 413 over HTTP | A peer's answer was limited to 16 MiB. Fixed. |
 | 720007 | `transport_wrong` | Above. Fixed. |
 | 720002, 720004 twice, 720005, 720006, 720008, 720010, 730001, 730002 | none | |
+| After the last of these fixes: 740001 to 740005, and 750001 to 750004 | none | |
 
 ## Second reading of replaced tests
 
@@ -89,4 +91,4 @@ An upgrade from `977975b4` now goes on to trusted nodes, header version 3, wide 
 | Three tests that posted with no subscriber, and were made to subscribe first | They kept their assertions, but no longer covered a post by a node that does not read the topic. Their failure was the break above. They post as released again. |
 | Two tests of streams that take the peer for `977975b4` | Sound. They test a connection for each topic, which only such a peer still has, and a new test covers the shared one. |
 | The topics' stranger skips the Topics frame | Sound. It hides no other frame. |
-| `ACallerWithTheAddressOfAUDPPeerLeavesThatSessionAlone`, with five nodes for four | As strict about addresses. But with four it showed a real fault, a producer on TCP that reaches two of three peers, which I saw too. That needs a test of its own. |
+| `ACallerWithTheAddressOfAUDPPeerLeavesThatSessionAlone`, with five nodes for four | As strict about addresses. But with four it showed a real fault, a producer on TCP that reaches two of three peers, which I saw too. That has since been fixed, and the test has four nodes again. |

@@ -82,7 +82,7 @@ An upgrade from `977975b4` now goes on to trusted nodes, header version 3, wide 
 | 720003 again, 720009 | An archive's wide block got 413 over HTTP | A peer's answer was limited to 16 MiB. Fixed. |
 | 720007 | `transport_wrong` | Above. Fixed. |
 | 720002, 720004 twice, 720005, 720006, 720008, 720010, 730001, 730002 | none | |
-| After the last of these fixes: 740001 to 740005, and 750001 to 750004 | none | |
+| After the last of these fixes: 740001 to 740006, and 750001 to 750004 | none | |
 
 ## Second reading of replaced tests
 

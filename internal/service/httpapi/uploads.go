@@ -34,7 +34,8 @@ type uploads struct {
 	waiting  []*waiter             // in the order of their turns
 }
 
-// waiter is a body that waits for room. Smaller ones may pass it, but only into the room that it would leave free.
+// waiter is a body that waits for room. Smaller ones may pass it into half its size, which it would leave free.
+// Each gets at most half of what is left of that, as in take.
 type waiter struct {
 	size   int64
 	passed int64         // what those take
@@ -140,7 +141,7 @@ func (p *uploads) takeInTurn(u *upload, size int64, w *waiter) bool {
 	if first == w {
 		return p.take(u, size, w.passed)
 	}
-	if 2*(first.passed+size) > first.size || !p.take(u, size, 0) {
+	if 2*size > first.size/2-first.passed || !p.take(u, size, 0) {
 		return false
 	}
 	u.passed, first.passed = first, first.passed+size

@@ -38,3 +38,20 @@ func TestALargeUploadGetsItsTurnAmongOthersThatKeepComing(t *testing.T) {
 		large.Close()
 	})
 }
+
+func TestUploadsThatPassAWaitingOneShutOutNoVote(t *testing.T) {
+	for _, passing := range [][]int{{16 << 20}, {8 << 20, 8 << 20}, {4 << 20, 4 << 20, 4 << 20, 4 << 20}} {
+		nodetest.Virtual(t, func(t *testing.T) {
+			_, begin := limited(t)
+			for _, size := range append([]int{larkcast.MaxBlockSize, 8 << 20, larkcast.MaxBlockSize}, passing...) { // the third waits
+				begin(post(size))
+				time.Sleep(time.Millisecond)
+			}
+			began := time.Now()
+			answerOn(t, begin(request("POST /v1/votes", "vote")), http.StatusAccepted)
+			if waited := time.Since(began); waited > 100*time.Millisecond {
+				t.Errorf("behind %v the vote waited for %v", passing, waited)
+			}
+		})
+	}
+}

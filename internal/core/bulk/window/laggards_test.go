@@ -74,3 +74,26 @@ func TestALiarTakesAThirdAtMostAndOnlyOfANetworkThatIsOverloaded(t *testing.T) {
 		}
 	}
 }
+
+func TestNoWallClockMakesPausesTakeOverAThird(t *testing.T) {
+	const ms, years = time.Millisecond, 365 * 24 * time.Hour
+	for name, c := range map[string]struct{ skew, step, every time.Duration }{
+		"ahead":                 {170 * ms, 0, time.Second},
+		"before 1970":           {-60 * years, 0, time.Second},
+		"standing":              {0, -ms, ms},
+		"running backwards":     {0, -2 * ms, ms},
+		"set back within pause": {0, -90 * ms, 90 * ms},
+		"skipping the rest":     {0, pauseEvery - pauseFor, pauseFor},
+		"set back by hours":     {0, -time.Hour - 70*ms, time.Second},
+	} {
+		for _, delay := range []time.Duration{250 * ms, 450 * ms} {
+			p := starvedPath(30 * ms)
+			p.host.Skew = c.skew
+			p.env.Every(c.every, func() { p.host.Skew += c.step })
+			p.minority = func(_ int, saved env.Time) env.Time { return saved + delay }
+			if carried := 2 * p.offer(smallBlock, twice); carried < 0.98*2/3 {
+				t.Errorf("%s: with receipts %v late, the network carried %.2f of what it can", name, delay, carried)
+			}
+		}
+	}
+}

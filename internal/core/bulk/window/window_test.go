@@ -25,7 +25,9 @@ type rig struct {
 
 func newRig(reporting int) *rig {
 	r := &rig{reporting: reporting}
-	r.Window = New(r.host.Boot(nettest.New(time.Second), nettest.Process{}), r, nil)
+	network := nettest.New(time.Second)
+	network.Epoch = time.Unix(1e9, 0)
+	r.Window = New(r.host.Boot(network, nettest.Process{}), r, nil)
 	var peers []*peer.Peer
 	for i := range 7 {
 		peers = append(peers, &peer.Peer{Key: ident.Key{byte(i)}})

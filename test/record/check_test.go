@@ -119,6 +119,13 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"missed_wrong", func(r *record) { r.Lives[1].Missed = []missedVotes{{From: 0, To: 9 * second, Count: 1, Exact: true}} }},
 		{"late_wrong", func(r *record) { r.Lives[1].Votes[0].Late = true }},
 		{"late_wrong", func(r *record) { r.Lives[1].Votes[0].At = 15 * second }},
+		{"vote_unheld", func(r *record) { // a reader of other groups is no excuse beside one of all
+			cutOff(r, 4)
+			for _, l := range r.Lives {
+				l.Votes = l.Votes[:1]
+			}
+			r.Lives[2].Groups = groupsRead[2]
+		}},
 		{"vote_unheld", func(r *record) {
 			for _, l := range r.Lives {
 				l.Votes = l.Votes[:1]

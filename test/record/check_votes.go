@@ -140,16 +140,23 @@ func (v *verdict) waitedVotes(r *record, heard map[int][]*life) {
 				!r.parted(c.Node, l.Node, c.From, c.To)
 		})
 		for serial := c.First; serial < c.First+c.Count && !unseen; serial++ {
-			// In a partition, the peer may be one that holds the vote and does not read its group.
-			unread := r.any(c.From, c.To, func(f *fault) bool { return f.Kind == cut }) &&
-				slices.ContainsFunc(r.Lives, func(l *life) bool {
-					return !l.reads(serial) && l.From < c.To && l.To > c.From && !r.parted(c.Node, l.Node, c.From, c.To)
-				})
-			if !unread && !slices.ContainsFunc(heard[serial], func(l *life) bool { return l.Node != c.Node }) {
+			if !slices.ContainsFunc(heard[serial], func(l *life) bool { return l.Node != c.Node }) && !r.heldUnread(c, serial) {
 				v.breach("vote_unheld", "node %d said at %v that a peer holds vote %d, which none streamed", c.Node, c.To, serial)
 			}
 		}
 	}
+}
+
+// heldUnread reports whether a partition may have left a vote only with peers that do not read its group.
+func (r *record) heldUnread(c cast, serial int) bool {
+	mayHold := func(l *life) bool {
+		return !l.reads(serial) && l.From < c.To && l.To > c.From && !r.parted(c.Node, l.Node, c.From, c.To)
+	}
+	isOwed := func(l *life) bool {
+		return l.Node != c.Node && l.reads(serial) && !slices.Contains(judged, l.Node) && l.Listening < c.From && l.To > c.To+voteWindow &&
+			r.together(c.From-voteWindow, c.To+voteWindow, path(c.Node, l.Node)...)
+	}
+	return r.any(c.From, c.To, func(f *fault) bool { return f.Kind == cut }) && slices.ContainsFunc(r.Lives, mayHold) && !slices.ContainsFunc(r.Lives, isOwed)
 }
 
 // windows checks that a stream with window=true had each vote once that was under 5 s old, and that its node had streamed before.

@@ -14,4 +14,4 @@ Eight are ready with block 18, at 55.9 s, and two with block 19. So one block of
 
 ## Fix and test
 
-No further fix was tried. Later changes to the links moved it again, and a node is ready 0.7 s late. It had to pass at `f7e2ce67`, and `SchedulesThatAreStillOpen` now expects it to fail.
+No further fix was tried. Later changes to the links moved it again, and a node is ready 0.7 s late. It had to pass at `f7e2ce67`, and was then expected to fail. It is [in time again](../starved-sole-holder.md) with its cause unchanged, so it is among the `closeCalls`.

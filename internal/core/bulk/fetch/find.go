@@ -21,7 +21,7 @@ func (f *Fetcher) seek(t *Target) {
 		others := f.Table.Within(ident.Subtree{})
 		if near := f.Self.Subtree(f.Table.Depth()); t.widenAt == 0 {
 			f.Env.Count("blocks_sought")
-			f.addSought(t, f.Table.Within(near), nearSeeks)
+			f.addSought(t, f.Table.Within(near), f.neighboursToSeek(t))
 			if f.Table.Depth() > 0 { // most contacts are neighbours, which may all be short
 				others = slices.DeleteFunc(slices.Clone(others), func(p *peer.Peer) bool { return near.Contains(p.ID) })
 			}
@@ -30,6 +30,14 @@ func (f *Fetcher) seek(t *Target) {
 		t.widenAt = now + max(widenEvery, (now-t.added)/2) + 4*f.NeighbourLag.SchedDelay()
 	}
 	f.renewSeeks(t)
+}
+
+// neighboursToSeek returns how many are sought first. While they still push the block, their uplinks have no room for pulls.
+func (f *Fetcher) neighboursToSeek(t *Target) int {
+	if t.kind == live && f.Table.Depth() > 0 && f.Push.Expects(t.Ref, f.Env.Now()-t.Born) > 0 {
+		return busySeeks
+	}
+	return nearSeeks
 }
 
 // renewSeeks has each sought peer that has nothing more on offer hold a Seek.

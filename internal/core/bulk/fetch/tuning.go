@@ -61,6 +61,8 @@ const (
 	// and farSeeks more after each widenEvery. More finds rare stripes sooner, for more small messages.
 	nearSeeks, farSeeks = 48, 24
 	widenEvery          = 200 * time.Millisecond
+	// busySeeks takes the place of nearSeeks while the push is still arriving.
+	busySeeks = 8
 	// seekKnee is the scheduling delay at which half as many are asked, though never fewer than leastSeeks.
 	seekKnee, leastSeeks = 50 * time.Millisecond, 4
 	// seekGap is the least time from a peer's offer to the next Seek.

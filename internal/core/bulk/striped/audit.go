@@ -267,7 +267,7 @@ func (f *flight) reviewNeighbours() {
 	var relays []*peer.Peer
 	total := 0.0
 	share := func(p *peer.Peer) float64 {
-		return f.lastHopWeight(f.believed(p)) * math.Pow(p.Score(now), 2) * p.Promptness() * f.worth(p)
+		return f.lastHopWeight(f.believed(p)) * f.reliance(p) * p.Promptness()
 	}
 	for _, p := range f.neighbours() {
 		if m := f.members[p]; p.Reachable && p.Usable(now) && (m == nil || !m.producer) {

@@ -95,7 +95,7 @@ func (f *flight) plan() *fanOut {
 		case !p.Reachable:
 			unlinked = append(unlinked, p)
 		case p.Usable(now) && !f.producing(p):
-			uplinks = append(uplinks, f.believed(p)*p.Score(now)*f.worth(p))
+			uplinks = append(uplinks, f.believed(p)*f.reliance(p))
 			working += p.Score(now)
 		}
 	}

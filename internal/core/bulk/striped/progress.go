@@ -29,8 +29,10 @@ type progress struct {
 	recent        [rateWindow/tick + 1]int // shreds in the tick of the latest, and in those before it
 	// tail is when a stripe near the end of the data first arrived, or env.Never. The producer had sent them all by then.
 	tail env.Time
-	// earliest is the time from which a wait for the push counts, if the block has queued or was held back.
+	// earliest is the time from which a wait for the push counts, if the block has queued.
 	earliest env.Time
+	// released is until when the relays may have held stripes back, because they had seen too few others.
+	released env.Time
 }
 
 func (p *progress) add(now env.Time, stripe, shreds int) {
@@ -69,11 +71,11 @@ func (p *progress) steady(now env.Time) bool {
 
 // due returns when the push is overdue, if the stripes' paths differ by spread.
 func (p *progress) due(spread time.Duration) env.Time {
-	silent := max(p.latest, p.earliest) + stall
+	silent := max(p.latest, p.earliest, p.released) + stall
 	if p.tail == env.Never {
 		return silent
 	}
-	return min(silent, max(p.tail, p.earliest)+spread)
+	return min(silent, max(max(p.tail, p.earliest)+spread, p.released+time.Duration(lastHopSpread*float64(spread))))
 }
 
 // promises reports whether asking for the missing shreds would not help: the downlink is busy, or they will be

@@ -38,7 +38,7 @@ func (f *flight) shares(cell route.Cell, tried []*peer.Peer) func(*peer.Peer) fl
 	relays := slices.DeleteFunc(slices.Clone(cell.Relays), func(p *peer.Peer) bool { return !p.Usable(now) || slices.Contains(tried, p) })
 	trust := make([]float64, len(relays))
 	for i, p := range relays {
-		trust[i] = p.Score(now) * p.Score(now) * f.worth(p)
+		trust[i] = f.reliance(p)
 	}
 
 	// One stripe costs a relay so many bytes. Together they send work, and none more than most.

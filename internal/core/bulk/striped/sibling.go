@@ -42,7 +42,7 @@ func (f *flight) siblingHelp(lastHop float64) help {
 	for _, p := range sibling.Relays {
 		// One that is deeper does not have this neighbourhood in its table.
 		if p.Usable(now) && int(p.Depth) == depth && p.Abilities.Has(wire.ServesSibling) && p.Key != f.header.Producer {
-			h.Relays, h.uplinks = append(h.Relays, p), append(h.uplinks, f.believed(p)*p.OwnScore(now)*f.worth(p)*p.Promptness())
+			h.Relays, h.uplinks = append(h.Relays, p), append(h.uplinks, f.believed(p)*f.reliance(p)*p.Promptness())
 		}
 	}
 	return h
@@ -69,7 +69,7 @@ func (f *flight) helped(d *duty, members []*peer.Peer) *transfer {
 			return 0
 		}
 		closeness := float64(nearLast) / float64(nearLast+p.RTT)
-		return f.lastHopWeight(f.believed(p)) * math.Pow(p.Score(f.Env.Now())*closeness, 2) * f.worth(p) * p.Promptness()
+		return f.lastHopWeight(f.believed(p)) * closeness * closeness * f.reliance(p) * p.Promptness()
 	})
 	reachable := slices.DeleteFunc(slices.Clone(members), func(p *peer.Peer) bool { return !p.Reachable })
 	if helper == nil || len(reachable) < 2 {

@@ -78,6 +78,12 @@ func (n *node) worth(p *peer.Peer) float64 {
 	return 1
 }
 
+// reliance returns the part of a relay's claimed uplink that senders give work for. Plans must count no more.
+func (n *node) reliance(p *peer.Peer) float64 {
+	score := p.Score(n.Env.Now())
+	return score * score * n.worth(p)
+}
+
 // enter changes a neighbour's debt.
 func (n *node) enter(p *peer.Peer, stripes float64) {
 	if stripes > 0 || n.standings.accounts.Find(p) != nil {

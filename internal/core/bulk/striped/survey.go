@@ -55,7 +55,7 @@ func (f *flight) noteBrought(by *member, index int) {
 		return
 	}
 	if last := len(s.fronts) - 1; last < 0 || index >= s.fronts[last].end {
-		s.fronts = append(s.fronts, front{index + 1, now + f.farRoundTrips(frontSpread)})
+		s.fronts = append(s.fronts, front{index + 1, now + f.farRoundTrips(pathSpread)})
 	}
 	overdue := s.judged
 	for len(s.fronts) > 0 && s.fronts[0].by <= now {
@@ -66,7 +66,7 @@ func (f *flight) noteBrought(by *member, index int) {
 		s.fronts = s.fronts[1:]
 	}
 	// Nor is a stripe late while the neighbourhood's uplinks explain it.
-	planned := float64(f.pushed) * float64(now-f.first-f.farRoundTrips(frontSpread)) / float64(max(f.plan().time, tick))
+	planned := float64(f.pushed) * float64(now-f.first-f.farRoundTrips(pathSpread)) / float64(max(f.plan().time, tick))
 	if overdue = min(overdue, int(planned), max(f.pushed, f.reach)); overdue >= s.judged+sampleStripes && f.collecting() {
 		f.judgeUpTo(overdue)
 		f.settleAccounts()
@@ -111,7 +111,7 @@ func (f *flight) settleAccounts() {
 		if m == nil {
 			continue
 		}
-		if left := f.first + p.RTT + f.farRoundTrips(pathSpread) - f.Env.Now(); left > 0 && m.owed > 0 {
+		if left := f.first + p.RTT + f.farRoundTrips(owingWait) - f.Env.Now(); left > 0 && m.owed > 0 {
 			wait = max(wait, left)
 			continue
 		}
@@ -145,11 +145,11 @@ func (f *flight) probe(m *member) {
 
 // dues returns the shares that senders are likely to give the neighbourhood's other relays.
 func (f *flight) dues() []due {
-	now, total := f.Env.Now(), 0.0
+	total := 0.0
 	dues := make([]due, 0, len(f.neighbours()))
 	for _, p := range f.neighbours() {
 		if m := f.member(p); p.Reachable && p.Key != f.header.Producer && !m.producer {
-			d := due{m, f.lastHopWeight(f.believed(p)) * p.Score(now) * p.Score(now) * p.Promptness() * f.worth(p)}
+			d := due{m, f.lastHopWeight(f.believed(p)) * f.reliance(p) * p.Promptness()}
 			dues, total = append(dues, d), total+d.share
 		}
 	}

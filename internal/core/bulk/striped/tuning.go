@@ -61,10 +61,14 @@ const (
 
 // Of waiting, in round trips to a far neighbour. Less is faster under loss, and sends what is still on its way.
 const (
-	// pathSpread is how much later than the first of the push's last stripes the others may come.
-	pathSpread = 0.6
-	// frontSpread is how much later than those that left after it a stripe may come, while the push is under way.
-	frontSpread = 0.8
+	// pathSpread is how much later than those that left after it a stripe may come.
+	pathSpread = 0.8
+	// lastHopSpread is the part of that for which a stripe is awaited that has only its last hop before it.
+	lastHopSpread = 0.4
+	// owingWait is how long a neighbour has to bring its share, beyond its own round trip.
+	owingWait = 0.6
+	// starvedAfter is how long a push has before the pull may help it.
+	starvedAfter = 0.5
 	// topUpWait is how long the pull waits for what a top-up should bring.
 	topUpWait = 0.5
 )

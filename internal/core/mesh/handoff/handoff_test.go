@@ -88,7 +88,7 @@ func TestALagThatIsToldDuringTheWaitLengthensItUpToABound(t *testing.T) {
 
 func TestWorkGoesToDelegatesThatHaveTheProcessorForIt(t *testing.T) {
 	prompt, slow := &peer.Peer{}, &peer.Peer{}
-	slow.SetLag(100 * time.Millisecond)
+	slow.SetLag(270 * time.Millisecond)
 	got := map[*peer.Peer]int{}
 	for i := range 100 {
 		got[Pick(0, Draw{Among: []*peer.Peer{prompt, slow}, Point: (float64(i) + 0.5) / 100, Weight: func(*peer.Peer) float64 { return 1 }})]++

@@ -31,9 +31,9 @@ func TestOverstatingALagShedsWorkAndBuysABoundedWaitForTheLiarAlone(t *testing.T
 }
 
 func TestUnderstatingALagDrawsNoMoreWorkThanTheUsualPeerGets(t *testing.T) {
-	peers := telling(envtest.NewClock(time.Hour), 0, 0, 200*ms, 200*ms, 200*ms, 200*ms, 450*ms)
+	peers := telling(envtest.NewClock(time.Hour), 0, 0, 200*ms, 200*ms, 200*ms, 200*ms, 650*ms)
 	liar, usual, slow := peers[0], peers[2], peers[6]
-	if liar.Promptness() != 1 || usual.Promptness() != 1 || slow.Promptness() != 0.25 {
+	if liar.Promptness() != 1 || usual.Promptness() != 1 || slow.Promptness() != 0.125 {
 		t.Errorf("the liar, a usual peer and a slow one have %v, %v and %v", liar.Promptness(), usual.Promptness(), slow.Promptness())
 	}
 }

@@ -69,13 +69,13 @@ func (p *progress) steady(now env.Time) bool {
 	return p.pace(now)*(now-p.first).Seconds() > steadyShare*float64(p.shreds*p.layout.ShredSize)
 }
 
-// due returns when the push is overdue, if the stripes' paths differ by spread.
-func (p *progress) due(spread time.Duration) env.Time {
+// due returns when the push is overdue, if the stripes' paths differ by spread, of which the part lastHop follows their release.
+func (p *progress) due(spread time.Duration, lastHop float64) env.Time {
 	silent := max(p.latest, p.earliest, p.released) + stall
 	if p.tail == env.Never {
 		return silent
 	}
-	return min(silent, max(max(p.tail, p.earliest)+spread, p.released+time.Duration(lastHopSpread*float64(spread))))
+	return min(silent, max(max(p.tail, p.earliest)+spread, p.released+time.Duration(lastHop*float64(spread))))
 }
 
 // promises reports whether asking for the missing shreds would not help: the downlink is busy, or they will be

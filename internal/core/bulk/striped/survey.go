@@ -111,7 +111,7 @@ func (f *flight) settleAccounts() {
 		if m == nil {
 			continue
 		}
-		if left := f.first + p.RTT + f.farRoundTrips(owingWait) - f.Env.Now(); left > 0 && m.owed > 0 {
+		if left := f.first + p.RTT + f.farRoundTrips(relaySpread) - f.Env.Now(); left > 0 && m.owed > 0 {
 			wait = max(wait, left)
 			continue
 		}

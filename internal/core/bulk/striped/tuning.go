@@ -65,8 +65,8 @@ const (
 	pathSpread = 0.8
 	// lastHopSpread is the part of that for which a stripe is awaited that has only its last hop before it.
 	lastHopSpread = 0.4
-	// owingWait is how long a neighbour has to bring its share, beyond its own round trip.
-	owingWait = 0.6
+	// relaySpread takes the place of both where a stripe passes one relay only. A neighbour has as long to bring its share, beyond its round trip.
+	relaySpread = 0.6
 	// starvedAfter is how long a push has before the pull may help it.
 	starvedAfter = 0.5
 	// topUpWait is how long the pull waits for what a top-up should bring.

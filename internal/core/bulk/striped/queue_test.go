@@ -59,7 +59,7 @@ func TestSilenceEndsAPushThatHasQueued(t *testing.T) {
 	p := progress{layout: newSample(0, 200_000, 3).Layout(), tail: env.Never}
 	p.postpone(time.Second)
 	p.add(1200*time.Millisecond, p.layout.DataStripes()-1, 1)
-	if wait := p.due(4*time.Second) - p.latest; wait != stall {
+	if wait := p.due(4*time.Second, 1) - p.latest; wait != stall {
 		t.Errorf("it is awaited for %v after its last shred", wait)
 	}
 }

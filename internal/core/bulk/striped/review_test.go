@@ -32,7 +32,7 @@ func TestAStarvedPushIsHelpedByThePullForWhatItWillNotBringMeanwhile(t *testing.
 	if step(); r.Expects(b.Ref(), time.Second) != everything {
 		t.Error("a push that has just begun is pulled")
 	}
-	for range 4 {
+	for range 5 {
 		step()
 	}
 	r.run(time.Millisecond)

@@ -55,7 +55,7 @@ func (f *flight) noteBrought(by *member, index int) {
 		return
 	}
 	if last := len(s.fronts) - 1; last < 0 || index >= s.fronts[last].end {
-		s.fronts = append(s.fronts, front{index + 1, now + f.farRoundTrips(pathSpread)})
+		s.fronts = append(s.fronts, front{index + 1, now + f.farRoundTrips(frontSpread)})
 	}
 	overdue := s.judged
 	for len(s.fronts) > 0 && s.fronts[0].by <= now {
@@ -66,7 +66,7 @@ func (f *flight) noteBrought(by *member, index int) {
 		s.fronts = s.fronts[1:]
 	}
 	// Nor is a stripe late while the neighbourhood's uplinks explain it.
-	planned := float64(f.pushed) * float64(now-f.first-f.farRoundTrips(pathSpread)) / float64(max(f.plan().time, tick))
+	planned := float64(f.pushed) * float64(now-f.first-f.farRoundTrips(frontSpread)) / float64(max(f.plan().time, tick))
 	if overdue = min(overdue, int(planned), max(f.pushed, f.reach)); overdue >= s.judged+sampleStripes && f.collecting() {
 		f.judgeUpTo(overdue)
 		f.settleAccounts()

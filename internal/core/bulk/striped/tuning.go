@@ -61,14 +61,16 @@ const (
 
 // Of waiting, in round trips to a far neighbour. Less is faster under loss, and sends what is still on its way.
 const (
-	// pathSpread is how much later than those that left after it a stripe may come.
-	pathSpread = 0.8
+	// frontSpread is how much later than those that left after it a stripe may come, while the push is under way.
+	frontSpread = 0.8
+	// pathSpread is how much later than the first of the push's last stripes the others may come.
+	pathSpread = 0.85
 	// lastHopSpread is the part of that for which a stripe is awaited that has only its last hop before it.
-	lastHopSpread = 0.4
+	lastHopSpread = 0.45
 	// relaySpread takes the place of both where a stripe passes one relay only. A neighbour has as long to bring its share, beyond its round trip.
 	relaySpread = 0.6
-	// starvedAfter is how long a push has before the pull may help it.
-	starvedAfter = 0.5
+	// starvedAfter is how long a push has before the pull may help it, and trustedFor how long while all is calm.
+	starvedAfter, trustedFor = 0.5, 0.75
 	// topUpWait is how long the pull waits for what a top-up should bring.
 	topUpWait = 0.5
 )

@@ -17,6 +17,8 @@ Older pages keep [the words of their day](once-each.md#words). [Bugs](#bugs) hav
 | [lean-push](lean-push.md) † | a small surplus while all is calm, and Dones that wait |
 | [one-deadline](one-deadline.md) | which relays get the pushed stripes, and where the lean push lost its time |
 | [idle-relays](idle-relays.md) | neighbours name the relays that do nothing, and a top-up during the push |
+| [earlier-repair](earlier-repair.md) | when a push that comes short is topped up and pulled, and what a false alarm costs |
+| [slow-machines](slow-machines.md) | why moving more relaying off slow machines gains little, and a gentler promptness |
 | [help-from-the-sibling](help-from-the-sibling.md) | pooling the uplinks of two neighbourhoods, which gains little |
 | [full-links](full-links.md) | telling a full link from a missing delegate, so that it draws no copies |
 | [first-block](first-block.md) | finding a full link before the first block draws copies, and a last hop in rounds |
@@ -284,6 +286,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `pushes-in-order` | `be87c88f` | [behind](behind.md) |
 | `unpromised-requests` | `54797c30` | [starved-sole-holder](starved-sole-holder.md) |
 | `pauses-of-its-own` | `cbe0edd5` | [laggards](laggards.md) |
+| `push-at-peak-switches` | `ef39df1e` | [earlier-repair](earlier-repair.md), [slow-machines](slow-machines.md) |
 | `sustained-rate-switches` | `54797c30` | [sustained-rate](sustained-rate.md) |
 | `claim-by-lag`, `wait-for-the-slowest` | `8283eae6` | [overload](overload.md) |
 | `catch-up-under-a-guard` | `cdfad283` | [catch-up-trips-a-known-guard](bugs/catch-up-trips-a-known-guard.md) |

@@ -36,3 +36,4 @@ It also left a node ready without a sibling that most peers had held for 10 s, a
 **Left to try:** a head could carry the fingerprint that its forks had 7 s before, as it does for its numbers.
 
 Since siblings share a sync and [the window](../overload.md) changed, 171000858 and 171100429f pass. The cause is untouched, and no known seed shows it.
+25000170s shows it again if [the push is awaited a little longer](../earlier-repair.md#wrong-guesses).

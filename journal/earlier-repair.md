@@ -47,6 +47,7 @@ The last step is for the calm network. At 500 nodes with votes, one seed had an 
 - **That the new waits suit one neighbourhood.** At 36 nodes the worst block went from 0.46 to 0.49 and the calm upload from 1.25 to 1.27, so such networks keep the old ones. With the new ones, schedule 25000170s was
   [unready for 0.2 s](bugs/unready-for-a-block-that-comes-in-time.md) again. It passes by its timing only.
 - **That a wide block gains from an early pull.** At 125 nodes its blocks after the hit one took 0.01 to 0.03 longer, so it keeps most of its planned time.
+  Nor does it gain from a smaller pull: the block that the faults hit took 0.75 with that, 0.70 without, and 0.71 before, on three seeds.
 
 ## What stands in the way
 

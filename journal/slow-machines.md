@@ -48,6 +48,7 @@ Part of the gain was the votes': a relay that lagged by 50 ms left the relay set
 | `vote-storm`, 120 nodes, at 1.55 | 1.14 | 1.05 |
 
 The storm lost 294 and 5,434 deliveries before, and 0 and 4,544 after. The curve that we kept is a cube with its knee at 250 ms. It is within 0.02 of the measured square up to 300 ms, and leaves a liar under 1% of its work, as before.
+The votes' relay sets leave a node out from 90 ms on, where the runs above had 150.
 
 ## What stands in the way
 

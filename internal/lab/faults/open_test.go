@@ -19,8 +19,6 @@ var openSchedules = map[string]check.Kind{
 	"59101367":  check.Slow,
 	"59300037f": check.Slow,
 	"191003648": check.Slow,
-	// A node that does not list a producer says 0.4 s too late that it is behind.
-	"283101425": check.Wrong,
 	// A key moves away from a node with a slow disk. The drafts left there wait until that node has saved all that the other signs.
 	"67287": check.Slow,
 	// A relay pushes a draft's hints, and restarts on an old disk. The producer has lost power too, and streams the same bytes again.

@@ -8,6 +8,11 @@ func TestSchedulesOfFewNodesThatWereOnceReadyAndBehind(t *testing.T) {
 	sweepList(t, named("151000419", "151201166v", "151200614v", "151102236f", "151300320a"))
 }
 
+// One of a node's two peers has just joined, and dies. Both hold blocks of a producer that the node does not list.
+func TestANewcomerDoesNotHideTheLagOnAnUnlistedProducer(t *testing.T) {
+	sweep(t, named("283101425"))
+}
+
 // A node that had been on TCP no longer counted itself in a majority (1087vrlu). Answers waited behind blocks (3005fu).
 func TestSchedulesWhoseNodesOnTCPOnceMisjudgedTheirReadiness(t *testing.T) {
 	sweepList(t, named("1087vrlu", "3005fu"))

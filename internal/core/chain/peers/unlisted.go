@@ -103,11 +103,13 @@ func (tb *Table) dropOutdated(list *unlisted) {
 	})
 }
 
-// settled reports whether a peer has long held a stranger's block that this node lacks.
+// settled reports whether a peer has long held a stranger's block that this node lacks. Once the stranger has been
+// reported for that long, a peer counts however briefly it has held its blocks, or each newcomer would speak against the lag.
 func (tb *Table) settled(s *stranger, h wire.Head) bool {
-	own := tb.logs.Find(s.name)
-	return h.Start <= h.Counted && (!tb.logs.Keeps(own) || own.LacksLongHeld(&h) || h.Counted > own.Held() ||
-		(h.Top > own.Top || tb.logs.ShowsSibling(own, &h)) && tb.node.Now()-s.since >= log.SettleTime)
+	own, longReported := tb.logs.Find(s.name), tb.node.Now()-s.since >= log.SettleTime
+	holder := h.Start <= h.Counted || longReported && h.Start <= h.Through
+	return holder && (!tb.logs.Keeps(own) || own.LacksLongHeld(&h) || h.Counted > own.Held() ||
+		longReported && (h.Top > own.Top || tb.logs.ShowsSibling(own, &h)))
 }
 
 // UnlistedKeys returns the active producers that the lists lack, on the word of two peers or the only one that answers.

@@ -146,3 +146,13 @@ At `b1ed9d1a`, three runs of 4 s in turn with `977975b4`, after one to warm up, 
 | 16 MiB | 97, 88, 102 | 303, 311, 299 | 3.1 | 0.92, 0.61, 0.53 |
 
 So the relay's CPU is at its aim of 0.6, on either side of it from one sitting to the next. A producer with header version 2 is not.
+
+At `6320ab0f`, with TCP, large votes and huge pages, in the same way but with no run to warm up:
+
+| block | MB/s: release | now | ratio | CPU against the release's: producer, relay, leaf |
+| --- | --- | --- | --- | --- |
+| 128 KB | 41, 38, 45 | 136, 140, 133 | 3.3 | 0.79, 0.52, 0.68 |
+| 1.5 MB | 92, 88, 85 | 275, 313, 302 | 3.4 | 0.81, 0.56, 0.47 |
+| 16 MiB | 92, 102, 89 | 313, 317, 325 | 3.4 | 0.89, 0.57, 0.48 |
+
+The ratios moved mostly because the release took more in this sitting. The build's own CPU is within 5% of what it was.

@@ -49,6 +49,33 @@ The last step is for the calm network. At 500 nodes with votes, one seed had an 
 - **That a wide block gains from an early pull.** At 125 nodes its blocks after the hit one took 0.01 to 0.03 longer, so it keeps most of its planned time.
   Nor does it gain from a smaller pull: the block that the faults hit took 0.75 with that, 0.70 without, and 0.71 before, on three seeds.
 
+## On fresh seeds
+
+[The figures at 500 nodes](../docs/performance.md#faults-at-peak) meet the aim of 0.75 for the fast chain's worst block. The old build was not run on those seeds. They miss two aims:
+
+- **`hostile-third` gained nothing there.** Its p95 was 0.89, 0.82 and 0.70 before and is 0.87, 0.88 and 0.70, against an aim of 0.80. Its first block went from 1.23, 1.18 and 0.97 to 1.18, 1.15 and 0.96.
+  That is one block in 15, so the p95 is the time of its first quarter, which an earlier pull does not help. The last row but one had 0.67, 0.71 and 0.76 on the seeds 9201 to 9203.
+- **The calm upload** on seed 9303 went from 1.345 to 1.367, where 1.35 is the aim.
+
+The wide chain was run at 125 nodes only, without votes, and is as it was: a p95 of 0.57, 0.69 and 0.66 before. The lost vote of one run was not traced.
+
+## What might do nothing
+
+Each was switched off alone at 150 nodes, on three seeds, shortly before the last step. The figures are the p95, the worst block and the upload.
+
+| off | `f` | `h` |
+| --- | --- | --- |
+| nothing | 0.578, 0.741, 2.16 | 0.792, 0.847, 1.87 |
+| recalls | 0.582, 0.741, 2.16 | the same run |
+| probes of silent members | 0.606, 0.759, 2.19 | 0.795, 0.851, 1.89 |
+| waiting for a steady push | 0.576, 0.740, 2.18 | 0.781, 0.847, 1.90 |
+| less nearness in a long last hop | 0.579, 0.741, 2.16 | 0.792, 0.847, 1.85 |
+| twice the uplink for spare stripes without trust | 0.577, 0.730, 2.14 | 0.793, 0.854, 1.87 |
+| the second Done | 0.555, 0.756, 2.16 | |
+| redirects for the mean | 0.570, 0.706, 2.18; the relays' mean 4.3 for 4.0 | |
+
+Recalls, the nearness and the doubled uplink move no figure here. The first two were built for wide blocks and for home links, which we did not run so, and the third was measured at 300 nodes. Nothing was deleted.
+
 ## What stands in the way
 
 - **The first block after a hostile third turns** loses about 60% of its pushed stripes at each hop. Its spare ones hardly make up *k* in a neighbourhood, so it needs an audit or a pull, and each takes two far round trips.

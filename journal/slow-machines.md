@@ -50,6 +50,8 @@ Part of the gain was the votes': a relay that lagged by 50 ms left the relay set
 The storm lost 294 and 5,434 deliveries before, and 0 and 4,544 after. The curve that we kept is a cube with its knee at 250 ms. It is within 0.02 of the measured square up to 300 ms, and leaves a liar under 1% of its work, as before.
 The votes' relay sets leave a node out from 90 ms on, where the runs above had 150.
 
+At 500 nodes, on two fresh seeds, the p95 of all went from 0.76 and 0.74 to 0.76 and 0.71. So under this light load the tail hardly moved. The sound machines were not counted apart at that size.
+
 ## What stands in the way
 
 The p95 over all nodes is the slow machines' cost of receiving. By the table, a node's bytes, shreds, rebuild and write take 19 ms even with no surplus and full packets. That is 0.31 s of such a machine, after 0.1 s until the first word.

@@ -82,8 +82,21 @@ Real, on links of 7 Mbit/s with no rate configured, where the chain needs 4. UDP
 | the kept one, with `down_mbit` | 2.4, 2.4, 2.5, 3.3 |
 
 The runs scatter as much as the variants differ, so the gain is not firm. The traces show that the estimate finds 7 to 9 Mbit/s within two seconds.
-What remains looks like repair: the node asks for stripes that are only late, and both copies come. The pull does not yet know that TCP loses nothing.
 At 20 Mbit/s TCP has 1.0 to 1.1 s, and UDP 0.8 to 1.0.
+
+What remained was repair. The node asked for stripes that were only late, both copies came, and they kept the link full: up to 16,000 chunks in a run that nobody awaited.
+A second model had the waits allow for the backlog that the probes show. These runs are real, with 20 nodes, of which six are on TCP at 7 Mbit/s with no rate configured.
+Up to four runs shared four cores. Each figure is the p95 of those six in one run.
+
+| what waits longer | seconds |
+| --- | --- |
+| nothing | 2.7, 3.3, 5.6, 8.6, 9.3, with blocks missed in the last three |
+| the pull's requests alone | 2.8, 6.1 |
+| the push alone, before anything is pulled | 2.3, 4.2 |
+| the requests, and no pull at all while there is a backlog | 4.9 |
+| the requests and the push (kept) | 2.4, 2.4, 2.5, 2.5 |
+
+The lab's model of TCP shows none of this: it has one queue for all senders, and gives 2.2 s without the change.
 
 ### Congestion control
 
@@ -94,6 +107,11 @@ At 20 Mbit/s TCP has 1.0 to 1.1 s, and UDP 0.8 to 1.0.
 
 With loss, CUBIC gives a connection about 1.22 × MSS / (RTT × √loss), which is 2.5 Mbit/s here. Sixteen senders make up for that, and two do not.
 So the node asks for BBR. Where the host does not allow it, several connections to each sentry would be the remedy. They are not built.
+
+A trace of the four nodes showed a second fault. The producer goes on at 34 to 95 Mbit/s into connections that carry 5, since a series of probes that is lost in the queue is never judged.
+`tcp-cut-on-a-jam` cuts the rate when most of a series is a second overdue. Datagrams dropped from the queues fell from 50,000 or more to between 5,000 and 11,000, but old data
+kept the later series late, the rate fell to 1 Mbit/s or less, and the producers accepted only 2 to 4 of 8 blocks. A floor of a quarter for each cut did not help.
+Nor would a perfect estimate: on an uplink of 5 Mbit/s that was configured, 5 of 8 were accepted and the median took 13 s. So the patch is not kept, and this still fails.
 
 ## UDP that answers, and does not do
 
@@ -113,24 +131,55 @@ The last row keeps up by pulls, late, so no rule moves it. It needs `--transport
 - A sound node moved to TCP when most of its *peers* had lost UDP, since they answered only by TCP. That took the last relays away. Only peers that still claim to be dialable count now, and only after 5 s.
 - The model first counted TCP's headers against the bounds on upload, which two schedules of tiny blocks then broke. A node cannot know how its frames share packets, so the lab counts a frame as it counts a datagram.
 
+### Ready and behind
+
+In `3005fu` a node whose link was slower than the chain stayed ready too long. That was no rare case. In a simulated network of 24, a link that fell to between 0.5 and 4 Mbit/s
+gave the wrong answer in 40 of 40 runs. Answers wait behind block data for up to 4 s, and so do the headers that say how old a block is. Both ways of noticing were late by that much.
+
+The node now times its own Digests, which TCP does not lose, and goes by a block's age, less that delay. None of the 40 is wrong. The probes were the first idea, but they go to whoever sends,
+so one peer could set their delay. The Digests go to peers that the node chose, and the median of five counts.
+
+- The first version kept one peak for 10 s, and then fell to zero until the next answer. The node was ready for a second in between. It now keeps the maximum of a sliding window.
+- The delay is the longest of that window, and not what each header met. So it errs the other way: at 4 Mbit/s, which is the chain's own rate, 3 of 8 runs were unready without need for 0.1 to 0.5 s.
+- At 2 Mbit/s and less, 5 of 24 runs are also later with a block than their link explains. That was 3 before, and is not traced.
+- On UDP a repeated Digest hides the delay, so the rule does not help there. A real node on UDP at 2 Mbit/s broke the same promise once.
+
+### A node that forgot itself
+
+In `1087vrlu` a node's only peer lost UDP, so the node went on over TCP. That counted as being behind NAT, and it struck itself from its memory of reachable nodes. After a pause it then
+needed one answer more than the others did. They remember it for an hour, so now it counts itself for as long. After a restart on TCP it does not, since it cannot tell how long ago that was.
+
 ### What still fails
 
-Of 474 schedules with `-firewalls`, 8 fail. In the first sweep it was 13 of 434.
-
-| seeds | what happens |
-| --- | --- |
-| `3005fu` | A node on TCP whose link is slower than the chain stays ready too long. Its peers' answers wait behind block data, up to 4 s in the model and 2 s in real traces, and the rule for being behind has less margin than that. A real node on UDP at 2 Mbit/s broke the same rule once. The remedy is to count the delay that its probes show. |
-| `82u`, `1061vrlu`, `2013tu`, `2057tu` | Few relays are left, as when most nodes have lost UDP at once, and they exceed the mean. Only a seed like these, `121u`, was traced. |
-| `1087vrlu` | Among four nodes, one is ready 2 s late while others move between carriers. |
-| `1027vrlu`, `1086vrlu` | A voter refuses one to three casts. The second failed without firewalls too. The first is not traced. |
+SWEEP
 
 Four runs of `test/record -firewalls` kept every promise.
+
+## Nodes that have UDP
+
+The schedules without `-firewalls` run with the transport `udp`. Run once with `auto`, 400 of them kept every promise. In the 100 that were counted, with 1,938 nodes, partitions, restarts and loss
+moved no node to TCP, and began no trial.
+
+Fourteen acceptance scripts cut nodes apart by dropping UDP alone. With `auto` that no longer cuts, so they show what they were written for only with `udp`.
+
+| scripts | with `auto` | with `udp` |
+| --- | --- | --- |
+| `cut-off-stays-ready` | Fails. The node is ready, and rightly: it is on TCP and has the block. | passes |
+| `removed-key-rival-never-spreads` | Fails. The second producer sees the first one's block and takes the next number, so the awaited conflict never arises. All nodes have all blocks. | Passes. Its program sets the transport in Go, not from the environment. |
+| `lost-disk-signs-a-number-again` | Passes, only since there is no partition. | fails, as is known |
+| `cut-off-minority-makes-a-node-ready`, `gap-though-an-archive-has-it`, `guard-on-own-key-ignored`, `guests-starve-lists`, `one-contact-skips-blocks`, `position-without-lineage-skips`, `removed-key-strands-confirmed-block`, `retry-by-id-doubles-after-a-failover`, `reused-number-confirmed-and-missed`, `unmet-sentry-acknowledges-votes`, `versions-beyond-48-are-omitted` | pass | pass |
+
+`udp-policer`, `descriptor-limit`, `vpn-comes-up`, `short-lease` and `upnp-no-renewal` fail for another cause, and did so at `54797c30`, before TCP. They count the votes delivered at nodes where nothing reads votes,
+and such nodes are sent none. With a reader at each node all five pass under `auto`.
 
 ## Half an upgrade
 
 Among six reachable nodes, of which two ran `977975b4`, two nodes on TCP were ready in 11 s, published and got all blocks. When four of the six took no calls, they got
 the block and never became ready. That is right: a node that hears from a minority cannot tell closed ports from a partition. The note `tcp_unanswered` says so.
 
-A test in virtual time first had four nodes, of which one took no TCP calls, and three confirmations. The block of the node on TCP spread, and stayed pending
-in 23 of 60 runs. Its third receipt must be relayed, and relayed receipts count only once two peers have relayed some. Why the second sometimes does not is not traced.
-The test is about addresses, and has five nodes now.
+A test in virtual time has four nodes, of which one takes no TCP calls, and three confirmations. A block stayed pending in 23 of 60 runs. That was first put down to the producer on TCP,
+and the test was given a fifth node. A trace showed the other one: the node with UDP alone. It was reachable, so it asked for no relayed receipts, on the ground that anybody can call it.
+But the node on TCP could not. A producer whose TCP port is closed now has receipts relayed when it has too few contacts, and they count only through two relays. The test has four nodes again, and passes 60 of 60 runs.
+
+Two contacts that lie together could thus confirm its block, as they could for a producer behind NAT. They could already, by calling it under a third key.
+A node whose port is closed by a firewall does not know that, and still stays pending.

@@ -51,6 +51,8 @@ type node struct {
 	server  *serve.Server
 	peers   []*peer.Peer // by index, with nil for itself
 	up      float64      // its uplink, if that is not linkRate
+	// backlog is how long each message to it waits, as in a TCP connection.
+	backlog time.Duration
 	// pushArrives is what the fetcher is told of the push.
 	pushArrives bool
 	// alter sees each message as it leaves, and returns what to send instead, or nil.
@@ -124,7 +126,7 @@ func (n *node) save(t *fetch.Target, body []byte) bool {
 
 func (n *node) leave(p nettest.Packet) {
 	n.sent += int(p.Tag.Payload)
-	n.rig.Carry(oneWay, false, func() {
+	n.rig.Carry(oneWay+n.rig.nodes[p.To.Addr.Port()].backlog, false, func() {
 		n.rig.Turn(func() {
 			for _, m := range p.Messages {
 				n.rig.nodes[p.To.Addr.Port()].receive(n, m)

@@ -140,6 +140,7 @@ The node now times its own Digests, which TCP does not lose, and goes by a block
 so one peer could set their delay. The Digests go to peers that the node chose, and the median of five counts.
 
 - The first version kept one peak for 10 s, and then fell to zero until the next answer. The node was ready for a second in between. It now keeps the maximum of a sliding window.
+- It also timed a Digest from a first try that UDP had lost. Three of 574 schedules then had a node unready without cause, just after it had moved to TCP.
 - The delay is the longest of that window, and not what each header met. So it errs the other way: at 4 Mbit/s, which is the chain's own rate, 3 of 8 runs were unready without need for 0.1 to 0.5 s.
 - At 2 Mbit/s and less, 5 of 24 runs are also later with a block than their link explains. That was 3 before, and is not traced.
 - On UDP a repeated Digest hides the delay, so the rule does not help there. A real node on UDP at 2 Mbit/s broke the same promise once.

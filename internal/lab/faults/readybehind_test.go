@@ -14,6 +14,7 @@ func TestANewcomerDoesNotHideTheLagOnAnUnlistedProducer(t *testing.T) {
 }
 
 // A node that had been on TCP no longer counted itself in a majority (1087vrlu). Answers waited behind blocks (3005fu).
+// A Digest that UDP had lost counted as having waited (2040tu, 2020tu, 3013fu).
 func TestSchedulesWhoseNodesOnTCPOnceMisjudgedTheirReadiness(t *testing.T) {
-	sweepList(t, named("1087vrlu", "3005fu"))
+	sweepList(t, named("1087vrlu", "2040tu", "2020tu", "3005fu", "3013fu"))
 }

@@ -32,10 +32,10 @@ type delay struct {
 	held time.Duration
 }
 
-// note takes the answer of a chosen peer to a Digest that first left at asked.
+// note takes the answer of a chosen peer to a Digest that first left by TCP at asked. Tries by UDP may have been lost.
 func (d *delays) note(from *peer.Peer, asked, now env.Time) {
 	sample := delay{from: from}
-	if from.TCP {
+	if from.TCP && asked != 0 {
 		sample.held = now - asked - from.LeastRTT()
 	}
 	d.latest = env.AppendLatest(slices.DeleteFunc(d.latest, func(old delay) bool { return old.from == from }), delayPeers, sample)

@@ -38,7 +38,7 @@ const (
 type query struct {
 	names   ident.Subtree
 	nonce   uint32
-	asked   env.Time // when it first left
+	byTCP   env.Time // when it first left by TCP, or zero
 	pending *ask.Pending
 }
 
@@ -65,7 +65,7 @@ func (tb *Table) sendQueries(r *Row) {
 		if tb.node.Now()-r.Began > longestExchange {
 			r.GiveUp(tb.node.Now())
 		} else if q := &r.queries[i]; !q.pending.Open() {
-			q.asked, q.pending = cmp.Or(q.asked, tb.node.Now()), tb.sendQuery(r, *q)
+			q.pending = tb.sendQuery(r, *q)
 		}
 	}
 }
@@ -74,6 +74,9 @@ func (tb *Table) sendQuery(r *Row, q query) *ask.Pending {
 	return ask.Ask(tb.node.Asker, r.Peer, ask.Question[*wire.Heads]{
 		Tries: digestTries, Patience: r.Patience(),
 		Send: func() {
+			if i := slices.IndexFunc(r.queries, func(o query) bool { return o.nonce == q.nonce }); i >= 0 && r.Peer.TCP {
+				r.queries[i].byTCP = cmp.Or(r.queries[i].byTCP, tb.node.Now())
+			}
 			all := tb.node.Sync.Starting() || tb.node.Now() < max(tb.kept, tb.compareAll)
 			sums := tb.logs.SumsOf(q.names, all, q.nonce)
 			tb.node.Uplink.Send(r.Peer, wire.Control, &wire.Digest{
@@ -114,7 +117,7 @@ func (tb *Table) TakeAnswer(from *peer.Peer, m *wire.Heads) (_ Answer, awaited b
 	m = salted(m, m.Nonce)
 	names := r.queries[at].names
 	if r.Chosen {
-		tb.delays.note(from, r.queries[at].asked, tb.node.Now())
+		tb.delays.note(from, r.queries[at].byTCP, tb.node.Now())
 	}
 	r.queries = slices.Delete(r.queries, at, at+1)
 	r.State, r.Heard, r.unready, r.hint = Asking, tb.node.Now(), r.unready || !m.Ready, r.hint || tb.logs.Ahead(names, m)

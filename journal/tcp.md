@@ -94,9 +94,9 @@ Up to four runs shared four cores. Each figure is the p95 of those six in one ru
 | the pull's requests alone | 2.8, 6.1 |
 | the push alone, before anything is pulled | 2.3, 4.2 |
 | the requests, and no pull at all while there is a backlog | 4.9 |
-| the requests and the push (kept) | 2.4, 2.4, 2.5, 2.5 |
+| the requests and the push (kept) | 2.4, 2.4, 2.4, 2.5, 2.5 |
 
-The lab's model of TCP shows none of this: it has one queue for all senders, and gives 2.2 s without the change.
+At 100 Mbit/s, one run with the change has 0.50 s on TCP and 0.48 s on UDP. The lab's model of TCP shows none of this: it has one queue for all senders, and gives 2.2 s without the change.
 
 ### Congestion control
 
@@ -152,7 +152,17 @@ needed one answer more than the others did. They remember it for an hour, so now
 
 ### What still fails
 
-SWEEP
+Of 574 schedules with `-firewalls`, FAILS fail, and none gives a wrong answer. It was 8 of 474, and in the first sweep 13 of 434. CI's hundred are held to every promise.
+
+| seeds | what happens |
+| --- | --- |
+| `1061vrlu` | A producer on TCP hands a small block to one relay, which serves all five others. The producer was mute earlier, so the checker leaves it out of the mean. |
+| `1027vrlu` | A voter refuses one cast, 2.4 s after 43 of 49 nodes have lost UDP. It has not yet moved to TCP. |
+| `168u` | A start takes a second too long, while it asks a mute holder for blocks. It fails in the same way without firewalls. |
+| `1086vrlu` | A voter refuses three casts while most clocks are wrong. So it does without firewalls. |
+
+`82u`, `2013tu` and `2057tu` broke the mean with few relays left: in the first, 16 of 17 nodes have no UDP. They pass now, but nothing was done for them, so only the timing has moved.
+A node on TCP relays nothing, and one copy for each receiver then exceeds the mean. The remedy would be to let nodes relay whose TCP port is open. That is not built.
 
 Four runs of `test/record -firewalls` kept every promise.
 

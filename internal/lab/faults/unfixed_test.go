@@ -59,8 +59,8 @@ func TestFreshSchedulesWithCausesOfTheirOwnKeepEveryPromise(t *testing.T) {
 // See journal/tcp.md.
 func TestSchedulesWithFirewallsThatAreStillOpen(t *testing.T) {
 	onlyIfLong(t)
-	known := func(r check.Rule) bool { return r == check.RelayMean || r == check.VotesRefused }
-	someFail(t, []string{"82u", "1061vrlu", "1027vrlu"}, known, func(t *testing.T, name string) []check.Violation {
+	known := func(r check.Rule) bool { return isSlow(r) || r == check.RelayMean || r == check.VotesRefused }
+	someFail(t, []string{"82u", "2013tu", "1061vrlu", "1027vrlu", "168u", "1086vrlu"}, known, func(t *testing.T, name string) []check.Violation {
 		return counted(run(t, named(name)[0].draw()))
 	})
 }

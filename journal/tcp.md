@@ -152,7 +152,7 @@ needed one answer more than the others did. They remember it for an hour, so now
 
 ### What still fails
 
-Of 574 schedules with `-firewalls`, FAILS fail, and none gives a wrong answer. It was 8 of 474, and in the first sweep 13 of 434. CI's hundred are held to every promise.
+Of 574 schedules with `-firewalls`, 4 fail, and none gives a wrong answer. It was 8 of 474, and in the first sweep 13 of 434. CI's hundred are held to every promise.
 
 | seeds | what happens |
 | --- | --- |

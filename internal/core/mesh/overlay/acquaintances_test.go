@@ -34,6 +34,20 @@ func TestANodeThatLosesAllItsContactsFindsTheOneNodeOnItsSide(t *testing.T) {
 	}
 }
 
+func TestANodeHearsOfEveryReachableOneWhileItsAddressBookHasRoom(t *testing.T) {
+	n := settledNet(t, 110)
+	n.Loss = 0
+	n.run(time.Minute)
+	for _, node := range n.nodes {
+		known := node.AddressBook()
+		for _, other := range n.nodes {
+			if other != node && !other.nat && !slices.Contains(known, other.addr) {
+				t.Fatalf("%v has not heard of %v", node.addr, other.addr)
+			}
+		}
+	}
+}
+
 func TestADesertedNodeCallsAnAddressEverMoreSeldom(t *testing.T) {
 	n := settledNet(t, 110)
 	node, stranger := n.partWithStranger()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -32,6 +33,9 @@ type addressBook struct {
 	needed bool
 	pause  time.Duration
 	next   env.Time
+	// The same for fillAddressBook.
+	fillPause time.Duration
+	fillAt    env.Time
 }
 
 func (a *addressBook) add(addr netip.AddrPort) {
@@ -82,6 +86,31 @@ func (o *Overlay) askForNewcomers(seed *contact) {
 	}
 }
 
+// fillAddressBook has the members of the whole cells named, while there is room for them. A cell that is content is searched
+// no more, so an early node would never hear of later ones. A large network fills the book by itself.
+func (o *Overlay) fillAddressBook() {
+	a, now := &o.dialer.addressBook, o.env.Now()
+	if now < a.fillAt || len(a.addrs) == addressBookSize || len(o.cells.all) == 0 || o.live.cutOff || o.frugal() {
+		return
+	}
+	first := a.fillPause == 0 // the cells' own searches are still under way
+	a.fillPause = callBackoff.Next(a.fillPause)
+	a.fillAt = now + a.fillPause
+	for _, c := range o.cells.all {
+		if first || !c.whole {
+			continue
+		}
+		if member := o.roster.nearPeer(c.tree); member != nil && member.Spend(peer.Routine) {
+			find := wire.Find{Target: c.tree.Bits, Depth: c.tree.Depth, Order: wire.Closest, Limit: maxFound}
+			o.finder.ask(member, find, func(_ []wire.Contact, answered bool) {
+				if answered {
+					member.Repay()
+				}
+			})
+		}
+	}
+}
+
 // deserted reports whether no contact answers, or few do and as many do not. After a restart the table
 // lacks those that do not.
 func (d *dialer) deserted() bool {
@@ -125,7 +154,7 @@ func (d *dialer) dialAddressBook() {
 // onKnownNodeFound takes an answer where the contacts give none. The fault is then not in the node's own link,
 // so it does not wake: that would clear the silent contacts, and let them keep their places.
 func (d *dialer) onKnownNodeFound(c *contact) {
-	d.live.noteAnswer()
+	d.live.noteStranger()
 	if d.host.lookAround() {
 		d.host.enterThrough(c)
 	}

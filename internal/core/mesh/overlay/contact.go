@@ -86,7 +86,7 @@ func (c *contact) mayBeUntested() bool { return c.Heard-c.opened < testedWithin 
 
 // fit reports whether the contact answers and does the work that it accepts.
 func (c *contact) fit(now env.Time) bool {
-	return !c.silent() && c.Score(now) >= minScore
+	return !c.silent() && c.Heard >= c.ping.unfitAt && c.Score(now) >= minScore
 }
 
 // host is the Overlay as its sessions see it.

@@ -67,6 +67,9 @@ type dialer struct {
 	// lost is where reachable peers were before they fell silent, and those of the last run, oldest
 	// first. Dialing them is what merges the sides of a partition.
 	lost []*lostPeer
+	// rounds dials them, at even steps of the tick that began at roundsFrom.
+	rounds     *env.Timer
+	roundsFrom env.Time
 	// remembered is the addresses of the last run.
 	remembered []netip.AddrPort
 	// foundAt is the node that has last shaken hands at each of those. Its session may be at another of its addresses.
@@ -84,6 +87,7 @@ func newDialer(s shared, live *liveness, reach *reachability, host dialerHost, c
 		env: s.env, roster: s.roster, table: s.table, transport: s.transport, live: live, reach: reach, host: host,
 		started: s.env.Now(), foundAt: map[netip.AddrPort]ident.Key{},
 	}
+	d.rounds = s.env.NewTimer(d.round)
 	d.setSeeds(c.Bootstrap)
 	for _, addr := range c.Remembered {
 		addr = wire.Canonical(addr)
@@ -184,9 +188,8 @@ func (d *dialer) seekPeers() {
 	if d.transport.behindSentries {
 		return
 	}
-	for i := range time.Duration(lostRounds) {
-		d.env.After(i*tickPeriod/lostRounds, func() { d.dialLost(lostPerTick / lostRounds) })
-	}
+	d.roundsFrom = now
+	d.rounds.Reset(0)
 	d.dialReferral()
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -75,6 +76,27 @@ func TestABurstDoesNotWaitForAnUplinkThatIsIdle(t *testing.T) {
 		last = w.nodes[0].offer(w.body(3<<20), 0)
 	}
 	w.until(500*time.Millisecond, "the last is pending", func() bool { return last.Header != nil })
+}
+
+func TestARejectedBlockOfOneKeyMakesNoOtherWaitForWhatIsRelayed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 2)
+	n, second := w.nodes[0], w.nodes[1]
+	n.signers = []signer.Signer{signer.Of(second.private)}
+	n.restart(nil)
+	w.ready(n)
+	for _, other := range w.nodes[1:] {
+		other.Validate = rejectBad
+	}
+	bad := n.submit(chain.Request{Producer: second.key, Label: "bad", Body: w.body(100)})
+	w.run(3 * time.Second)
+	n.publish(100)
+
+	n.fillUplink(linkRate / 2)
+	next := n.offer(w.body(100), 0)
+	if w.run(100 * time.Millisecond); next.Header == nil || bad.Header == nil || bad.Confirmed {
+		t.Errorf("the draft is at %+v, and the rejected block at %+v", next, bad)
+	}
 }
 
 // fillUplink queues so many bytes of a push.

@@ -157,9 +157,11 @@ func (ks *Keys) drainUnsent() (queued float64) {
 	return min(ks.unsent, float64(ks.node.Uplink.Backlog(wire.Live)))
 }
 
-// late reports whether a block of any key is.
+// late reports whether a block of any key is. One that a later block has overtaken does not wait for the uplink: it may have been rejected.
 func (ks *Keys) late() bool {
-	return slices.ContainsFunc(ks.keys, func(p *publisher) bool { return len(p.pending) > 0 && p.pending[0].late(ks.node.Now()) })
+	return slices.ContainsFunc(ks.keys, func(p *publisher) bool {
+		return len(p.pending) > 0 && p.pending[0].late(ks.node.Now()) && p.pending[0].since >= ks.settledSince
+	})
 }
 
 // uplinkRate returns the bytes a second that the uplink is taken to carry. A node that is cut off sees only the rate at which

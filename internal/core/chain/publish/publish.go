@@ -51,6 +51,8 @@ type Keys struct {
 	question   uint32      // names the latest question to sentries about a key; never zero once one is asked
 	resume     *env.Timer
 	retry      *env.Timer
+	// settledSince is when the latest of the confirmed blocks became pending.
+	settledSince env.Time
 	// confirmedEarlier has, for some keys, the highest block that an earlier run reported as confirmed.
 	confirmedEarlier map[ident.Key]store.Position
 }

@@ -279,6 +279,7 @@ func TestMessagesReachWhoeverSubscribesAmidRandomChanges(t *testing.T) {
 			case rng.IntN(25) == 0:
 				nodetest.Must(t, m.Close())
 				maps.DeleteFunc(open, func(o place, _ subscription) bool { return o.node == p.node })
+				time.Sleep(2 * nodetest.OneWay) // until its last packets have arrived, nobody can know that it has left
 				m.Start()
 			case rng.IntN(2) == 0:
 				data, readers := fmt.Sprint(p.topic, " ", step), 0

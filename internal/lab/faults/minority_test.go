@@ -50,10 +50,16 @@ func TestNoNodeBecomesReadyOnOneSideOfAnEvenSplit(t *testing.T) {
 	readyOnlyAfter(t, p, side[0], heal)
 }
 
-// In a network of this size a node judges by a sample, which cannot tell 50 from 51.
+// In a network of this size a node judges by a sample, which cannot tell 58 from 62.
 func TestNoNodeBecomesReadyAmongJustUnderHalfOfALargeNetwork(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "the partition ended at")
+	restartsInTurnStayUnready(t, 120, anyOf(58, rand.NewPCG(58, 2)))
+}
+
+// This side's sample is right. No rule ensures that so near a half.
+func TestNoNodeBecomesReadyAmongTheFirst50Of101(t *testing.T) {
+	t.Parallel()
 	const cut, heal = 2 * time.Second, 45 * time.Second
 	p := quietPlan(101, heal+15*time.Second)
 	side := bystanders(p)[:50]
@@ -67,10 +73,15 @@ func TestNoNodeBecomesReadyAmongJustUnderHalfOfALargeNetwork(t *testing.T) {
 // Some of these nodes have most of the peers that they remember on their side.
 func TestNoNodeBecomesReadyByTheLuckOfItsMemory(t *testing.T) {
 	t.Parallel()
-	restartsInTurnStayUnready(t, 200, func(all []int) []int {
-		rand.New(rand.NewPCG(1, 1)).Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-		return all[:92]
-	})
+	restartsInTurnStayUnready(t, 200, anyOf(92, rand.NewPCG(1, 1)))
+}
+
+// anyOf chooses n nodes at random.
+func anyOf(n int, source rand.Source) func([]int) []int {
+	return func(all []int) []int {
+		rand.New(source).Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		return all[:n]
+	}
 }
 
 // Half of this side have most of their contacts on it, and one that has restarted knows of no loss.

@@ -84,10 +84,9 @@ func anyOf(n int, source rand.Source) func([]int) []int {
 	}
 }
 
-// Half of this side have most of their contacts on it, and one that has restarted knows of no loss.
+// The nodes of this side have been each other's contacts, and meet again when they fill their tables.
 func TestNoNodeBecomesReadyInAMinorityOfTheEarliestNodes(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the partition ended at")
 	restartsInTurnStayUnready(t, 120, func(all []int) []int { return all[:55] })
 }
 

@@ -30,16 +30,21 @@ type contact struct {
 	reachable bool
 	// visitor says that this node saw it arrive, that no list names it, and that it has shown no key to sign with.
 	visitor bool
+	// It last had no session, though it was in good standing, from away until back.
+	away, back env.Time
 }
 
 // meet returns the contact of a peer that answers.
 func (mem *Memory) meet(p *peer.Peer) *contact {
-	c := mem.contacts[p.Key]
-	if c == nil {
+	c, now := mem.contacts[p.Key], mem.node.Now()
+	switch {
+	case c == nil:
 		c = new(contact)
 		if mem.contacts[p.Key] = c; mem.started {
-			c.met, c.visitor = mem.node.Now(), true
+			c.met, c.visitor = now, true
 		}
+	case c.peer == nil && !c.silent && !c.stopped:
+		c.away, c.back = c.left, now
 	}
 	c.peer, c.silent, c.stopped = p, false, false
 	return c
@@ -140,10 +145,11 @@ func (mem *Memory) inMinorityWithout(heardBefore env.Time) bool {
 }
 
 // lostMost reports whether the contacts that are left, with this node, are fewer than some that fell silent together
-// and may have taken a producer along. A contact that has shut down since was on this side of that loss, and counts as left.
+// and may have taken a producer along. A contact that has left in good standing since was on this side of that loss, and counts as left.
+// One that was away at the time does not: on the other side it would not have been missed.
 func (mem *Memory) lostMost(heardBefore env.Time, withNAT bool) bool {
 	var silent, members, present []env.Time
-	var stopped []*contact
+	var departed, returned []*contact
 	lose := func(c *contact, at env.Time) {
 		if silent = append(silent, at); !c.visitor {
 			members = append(members, at)
@@ -154,13 +160,16 @@ func (mem *Memory) lostMost(heardBefore env.Time, withNAT bool) bool {
 		case !c.counts || !c.reachable && !withNAT:
 		case c.silent:
 			lose(c, c.left)
-		case c.stopped:
-			stopped = append(stopped, c)
-		case c.peer == nil || c.peer.Stopped && c.peer.Heard < heardBefore:
+		case c.peer == nil:
+			departed = append(departed, c)
+		case c.peer.Stopped && c.peer.Heard < heardBefore:
 		case c.peer.Heard < heardBefore:
 			lose(c, mem.node.Now())
 		default:
 			present = append(present, mem.presentSince(c))
+			if c.away < c.back && !mem.keepsAllLike(c) {
+				returned = append(returned, c)
+			}
 		}
 	}
 	slices.Sort(silent)
@@ -169,7 +178,8 @@ func (mem *Memory) lostMost(heardBefore env.Time, withNAT bool) bool {
 	self := log.One(withNAT || mem.node.Table.Dialable(nil))
 	for i, first := range silent {
 		lost, left := countUpTo(silent, first+suddenly)-i, self+countUpTo(present, first)
-		left += log.Count(stopped, func(c *contact) bool { return mem.presentSince(c) <= first && first < c.heard })
+		left += log.Count(departed, func(c *contact) bool { return mem.presentSince(c) <= first && first < c.heard })
+		left -= log.Count(returned, func(c *contact) bool { return c.away <= first && first < c.back })
 		if quorum.OverHalf(lost, lost+left) && (anyNear(members, first) || !mem.producersStayed(first, heardBefore)) {
 			return true
 		}
@@ -180,11 +190,14 @@ func (mem *Memory) lostMost(heardBefore env.Time, withNAT bool) bool {
 // presentSince returns from when a contact counts as left after a loss. A sample fills again from any side, so of that only
 // those count that it had before.
 func (mem *Memory) presentSince(c *contact) env.Time {
-	if mem.node.Table.Depth() == 0 && c.reachable {
+	if mem.keepsAllLike(c) {
 		return 0
 	}
 	return c.met
 }
+
+// keepsAllLike reports whether the contacts of this one's kind are all that there are, and no sample.
+func (mem *Memory) keepsAllLike(c *contact) bool { return mem.node.Table.Depth() == 0 && c.reachable }
 
 // producersStayed reports whether each producer is on this side of a loss: its key is a present node's own, or it has published since.
 func (mem *Memory) producersStayed(loss, heardBefore env.Time) bool {

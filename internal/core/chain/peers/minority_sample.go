@@ -43,14 +43,20 @@ func (mem *Memory) hasMajority(has func(*Row) bool) bool {
 	return mem.hadMajority || mem.mostRemembered(has) && !mem.mayBeLuck(has)
 }
 
-// mayBeLuck reports whether a majority of the memory needs the sample's word too. A full memory is only a part of the network, and
+// mayBeLuck reports whether a majority of the memory needs the sample's word too. The memory may be only a part of the network, and
 // 45% of that has most of it for one node in four, but hardly ever two thirds. With few ready peers there is nobody better to ask.
 func (mem *Memory) mayBeLuck(has func(*Row) bool) bool {
-	if !mem.Full() || mem.heads.Count((*Row).Vouches) < log.Panel {
+	if !mem.partial() || mem.heads.Count((*Row).Vouches) < log.Panel {
 		return false
 	}
 	among, of := mem.countRemembered(has)
 	return 3*among < 2*of
+}
+
+// partial reports whether the network has more reachable nodes than the memory. A table that is a sample need not fill it.
+func (mem *Memory) partial() bool {
+	lacked := func(r *Row) bool { return !r.Remembered && mem.reachable(r.Peer) }
+	return mem.Full() || mem.RemembersOthers() && mem.heads.Count(lacked) >= log.Panel
 }
 
 // AwaitsSample reports whether an initial sync is under way whose peers may yet turn out to be a minority.

@@ -294,6 +294,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `refute-a-jam` | `5b9430a5` | [jitter-and-a-partition-look-like-a-jam](bugs/jitter-and-a-partition-look-like-a-jam.md) |
 | `await-the-seal` | `d704a913` | [joiner-takes-blocks-before-the-seal](bugs/joiner-takes-blocks-before-the-seal.md) |
 | `cometbft-txrate` | `5ff9c6ab` | [cometbft-stamps](cometbft-stamps.md#winning-it-back) |
+| `former-contacts/` | `01a2860d` | [ready-on-one-side-of-a-partition](bugs/ready-on-one-side-of-a-partition.md#the-earliest-nodes) |
 | `starts-near-a-half-in-turn` | `357cfc25` | [ready-on-one-side-of-a-partition](bugs/ready-on-one-side-of-a-partition.md#the-nodes-own-majority-is-a-sample-too) |
 | `starts-near-a-half` | `5ff9c6ab` | [ready-on-one-side-of-a-partition](bugs/ready-on-one-side-of-a-partition.md#near-a-half) |
 | `catch-up-waits-for-votes` | `b4cd4232` | [votes-restart](votes-restart.md) |

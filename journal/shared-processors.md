@@ -128,9 +128,9 @@ The p95 in seconds. Like runs differ by 3 to 5%.
 - We expected a smaller surplus to free the tunnels. Any *k* shreds will do, so a byte that comes before a node is done is not wasted. The surplus costs upload, and hardly any time.
 - We expected twice the batch to take a third off the verifier. Side by side it took 12.3 ms against the release's 12.7. Decoding a point and hashing cost the same in any batch, and from 160 votes on there are four times the buckets to add up. What is saved is packets and wake-ups.
 
-**[Waking for lost addresses only when one is due](alternatives/shared-processors/idle-rounds.patch)** takes an idle node from 1.02 and 1.21 ms a second to 0.87 and 1.00. It was merged, and taken out again:
+**Waking for lost addresses only when one is due** takes an idle node from 1.02 and 1.21 ms a second to 0.87 and 1.00. It was merged, and taken out again:
 the overlay's tests then draw other chances, and two fail. `TestANodeThatLosesAllItsContactsFindsTheOneNodeOnItsSide` misses its 5 s on 7 of 16 seeds without the patch, and on 8 with it.
-Where we looked, the node needed up to 8.7 s, or had never heard of the other. That has to be mended first.
+Where we looked, the node needed up to 8.7 s, or had never heard of the other. That [has been mended](bugs/deserted-node-keeps-its-dead-contacts.md), and the change is back.
 
 ## What stands in the way
 

@@ -610,6 +610,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Sentries that were cut off answered a poll for the network](cut-off-sentry-votes-alone.md)
 - [A sentry that was cut off and then restarted left its validator's votes uncounted](cut-sentry-restart-uncounted.md)
 - [A deleted key's blocks behind a sentry gave a gap after ten minutes](deleted-key-behind-sentry-false-gap.md)
+- [A node that had lost all its contacts took up to 9 s to use the one node on its side](deserted-node-keeps-its-dead-contacts.md)
 - [Nodes never met through a bootstrap node that was listed by both families](dual-stack-no-mesh.md)
 - [A validator whose sentry was listed by both families never got ready](dual-stack-sentry-never-ready.md)
 - [Some forged headers cost a signature check each, and brought no ban](forged-headers-bring-no-ban.md)

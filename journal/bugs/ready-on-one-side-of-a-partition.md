@@ -92,4 +92,38 @@ Peers that lie can now also delay a start that hears under two thirds of its mem
 The [patch](../alternatives/starts-near-a-half-in-turn.patch) has the runs of 300 nodes. `TestNoNodeBecomesReadyByTheLuckOfItsMemory` failed before, for one of its 16 nodes.
 
 A side that is not random can still pass for the network. With the first 55 of 120 nodes, all 16 restarts became ready, before and after. With the first 48, or the last 55, none did. Only 27 of the 54 peers there called themselves a minority, probably since the earliest nodes fill more than their share of the tables. Each peer that restarts forgets its loss, so that fell to 20.
-That was this test's first form, and it stays as the known bug `TestNoNodeBecomesReadyInAMinorityOfTheEarliestNodes`. To leave peers that have just started out of the sample was not tried.
+That was this test's first form, and became `TestNoNodeBecomesReadyInAMinorityOfTheEarliestNodes`.
+
+## The earliest nodes
+
+A third model printed each sample. The first restart already erred, with 25 of 52 peers against it, before any had forgotten a loss. So leaving out peers that have just started could not have been the fix, and was not built. There were two causes.
+
+- **Former contacts.** A contact whose session has ended is kept for two minutes. If the node met it again while it refilled its table, it counted as left after the loss. Its like on the other side was never missed. The earliest nodes have been each other's contacts, so some counted the whole side. Now a contact counts if it had a session at the time of the loss.
+- **A memory that is not full.** One node remembered 57 of the 120, and had 34 of them. Only a full memory needed the sample's word. Now so does one that lacks eight of the node's reachable peers. This showed only once a change in the overlay had moved the run.
+
+Simulated, one run each, with [12 restarts in turn on each side](../alternatives/former-contacts/starts-on-both-sides.patch). A *young* network is cut 2 s after its warm-up, and a *settled* one over two minutes later.
+
+| cut off | ready on the small side: before, after | still waiting on the large side |
+| --- | --- | --- |
+| young, the first 55 of 120 | 12, 0 | 0, 0 |
+| young, the first 58 | 12, 0 | 0, 0 |
+| young, the last 55, or a random 55 | 0, 0 | 0, 0 |
+| young, a random 58 | 12, **12** | 0, **1** |
+| young, a random 144 of 300 | 0, 0 | 2, **7** |
+| settled, the first 55 of 120 | 1, 0 | 0, 0 |
+| settled, a random 144 of 300 | 0, 0 | 7, 7 |
+
+Other starts on the large side took 6 or 7 s, as before. The "before" of 55 young nodes is from before the overlay's change, and the "after" of 144 has the first fix alone.
+The first fix by itself left one wrong start of 12 in each of the first two rows, which the second removed.
+
+We first took the rise from 2 to 7 for the fix's price, and nearly withdrew it. But the same seven nodes wait in a settled network, with the fix or without. Former contacts had made every side of a young network look larger.
+The earlier tables of this page are all of young networks, so they probably show too few waits.
+
+| also tried, on the young 144 of 300 | still waiting |
+| --- | --- |
+| A contact that comes back counts as newly met | 7. Before the overlay's change it had no wrong start with a random 58 of 120, but it also discounts contacts that restart after the loss. |
+| Contacts that left in good standing after the loss do not count | 7 |
+| Every ready peer has a seat | 7 |
+| Peers that are not remembered get the seats first | 6 |
+
+What is left is the error of the samples at 48%, either way. A peer answers only yes or no. Its two counts would tell more, and need a new field on the wire.

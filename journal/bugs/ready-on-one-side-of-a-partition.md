@@ -113,7 +113,7 @@ Simulated, one run each, with [12 restarts in turn on each side](../alternatives
 | settled, the first 55 of 120 | 1, 0 | 0, 0 |
 | settled, a random 144 of 300 | 0, 0 | 7, 7 |
 
-Other starts on the large side took 6 or 7 s, as before. The "before" of 55 young nodes is from before the overlay's change, and the "after" of 144 has the first fix alone.
+Other starts on the large side took 6 or 7 s, and before up to 14. The "before" of 55 young nodes is from before the overlay's change, and the "after" of the young 144 has the first fix alone.
 The first fix by itself left one wrong start of 12 in each of the first two rows, which the second removed.
 
 We first took the rise from 2 to 7 for the fix's price, and nearly withdrew it. But the same seven nodes wait in a settled network, with the fix or without. Former contacts had made every side of a young network look larger.

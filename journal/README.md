@@ -235,6 +235,7 @@ Older pages keep [the words of their day](once-each.md#words). [Bugs](#bugs) hav
 | [late-arrivals](late-arrivals.md) | the causes of late blocks and starts: a producer's debt, a few slow holders, spent budgets and false rates |
 | [sweeps-after-the-redesign](sweeps-after-the-redesign.md) | four regressions, the causes of late confirmations, and why a greedy producer's burst delays starts |
 | [final-sweeps](final-sweeps.md) | fresh schedules on the final code, and the causes and rates of their failures |
+| [seeds-that-moved](seeds-that-moved.md) | a newcomer that hid a lag, and the fixed seeds that the last changes of timing moved |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | what the seventh release's fixes cost on real nodes |
 | [marginal-schedules](marginal-schedules.md) | the causes of late blocks and starts in random schedules: five fixed, and the common ones that are left |
 | [audit](audit.md) | what a check from outside found |

@@ -137,7 +137,7 @@ The rate at full size cannot be told from the earlier ones, which were 9 of one 
 | --- | --- |
 | 282000117f | A joiner's only fast holder all but stops answering after about 25 MB, and the others have 20 Mbit/s and a greedy producer's pushes. It is 0.3 s late. |
 | 282000298f | Two nodes. The producer's only peer had 3.5 Mbit/s, and for 7 s after that ends the producer still sends about 1.5. |
-| 283101425 | A node that does not list a producer becomes unready 0.4 s late. |
+| 283101425 | A node that does not list a producer becomes unready 0.4 s late. [Since fixed](seeds-that-moved.md). |
 | 283101444 | By its faults, a producer behind NAT is cut off with one reachable node. |
 
 At `827926a4`, `fast-chain-faults` at 500 nodes has no late arrival on seed 9101, which had one. Its worst block's p95 is 0.61 s, and its upload 1.61. No change here aimed at that node, so take it for timing.

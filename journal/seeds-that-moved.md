@@ -1,0 +1,22 @@
+# Fixed seeds that moved
+
+A model ran CI's sweeps while the last changes to the push, TCP, the overlay and the starts came in. All figures are simulated.
+
+## A wrong answer: a newcomer hid a lag
+
+283101425 had been marked as open: a node that does not list a producer stayed ready 0.4 s too long. Its two peers both had the block. One had only just joined, and then died, so its last answer stood for 3 s more.
+
+The first guess was that a dead peer keeps its say for too long. But that answer named the block. It did not count because its sender had held *nothing* for long, and one of two is not most.
+For a listed producer, any holder counts once the block has been missed for long. Now the same holds for an unlisted one, once it has been reported for 7 s. `TestANewcomerDoesNotHideTheLagOnAnUnlistedProducer` fails without that.
+The price is that a peer which reports a stranger early makes later holders count at once. They still have to be most of the peers.
+
+## What moved
+
+| test or seed | moved by | cause | now |
+| --- | --- | --- | --- |
+| 2162, a start that is 3.2 s late | the idle dial rounds, `01a2860d` | The only holder of seven blocks corrupts them, and answers a pull every 2 s. The start ends 3.6 s after its last answer. This is read from the messages, and matches [the old cause](slack-in-the-schedules.md#traced-and-left-open). | A close call: it may be late, and fail in no other way. **That is weaker than before.** |
+| 25000191s, a mean of 6.18 for 6 | the [earlier repair](earlier-repair.md) | The old one: among four nodes, a delegate is corrupt. | It passes again since the next changes, by its timing only. |
+| The known bug of 50 of 101 nodes passed | probably the overlay's last two changes | Not a fix. That side's samples are now right, as are those of 80 more restarts on five sides. | It is an ordinary test. The known bug has a random 58 of 120, where 16 of 16 restarts are wrong. |
+| `TestANodeThatLagsDoesNotGather` | the new [promptness](slow-machines.md) | A regression: a node that lagged by 100 ms gathered votes again. | Fixed by its author, with the test unchanged. |
+
+To find that side, nine were tried among 120 to 201 nodes, each with 48 to 50% of them and 16 restarts. On seven no start was wrong, and on two all were. Those two differ by one node.

@@ -58,15 +58,15 @@ The first draft after it still needs an empty uplink. And a late wide block no l
 
 ## Tests that fail by chance
 
-The new and changed tests ran on a machine with a load of 50 to 100.
+The new and changed tests ran on a machine with a load of 50 to 200.
 
 | package | runs | under `-race` |
 | --- | --- | --- |
-| the root | 129, and 12 after the last changes | 5 |
+| the root | 144 | 14 |
 | `httpapi`, `client`, `topics`, `streams`, `tcp` | 100 | 15 |
 | `driver`, `portmap`, `shaper`, `store` | 30 | 30 |
 | `stream` | 30 | 9 |
-| `cometbft`, five of its nine | 7 | none |
+| `cometbft`, five of its nine | 17 | none |
 
 One failed, once: `TestMessagesReachWhoeverSubscribesAmidRandomChanges`, and its seed then failed 8 times of 8. It stopped a topic's only subscriber, and expected a refusal from another node in the same instant.
 No packet can have told that node. The test now lets one round trip pass, 0.2 ms. That seed passes, and so did 596 fresh ones. No second reader has seen this change.

@@ -93,3 +93,8 @@ A sidecar's application may not notice that its node has restarted, and its othe
 - In a network of a dozen nodes, one with 256 new topics needs about two minutes to announce them all and search for each. Meanwhile it has the links that its peers' lists give it.
 - Many topics were not run behind NAT, with loss, or on over 200 real nodes.
 - Each pair of nodes can have two connections, one in each direction.
+
+## A withdrawal missed earlier holders
+
+A node withdrew a service from the eight closest nodes of that moment. A young node has told others before, and one of those went on naming it. The test showed that only once a change of the overlay moved its chances.
+The node now also tells the peers that it gave a record, while it has sessions with them. The others let it expire.

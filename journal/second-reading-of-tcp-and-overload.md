@@ -69,4 +69,4 @@ The new and changed tests ran on a machine with a load of 50 to 200.
 | `cometbft`, five of its nine | 17 | none |
 
 One failed, once: `TestMessagesReachWhoeverSubscribesAmidRandomChanges`, and its seed then failed 8 times of 8. It stopped a topic's only subscriber, and expected a refusal from another node in the same instant.
-No packet can have told that node. The test now lets one round trip pass, 0.2 ms. That seed passes, and so did 596 fresh ones. No second reader has seen this change.
+No packet can have told that node. The test now lets one round trip pass, 0.2 ms. That seed passes, and so did 596 fresh ones. A second reader agrees: the wait is the least in which that node can know, and no assertion changed.

@@ -132,7 +132,7 @@ The p95 in seconds. Like runs differ by 3 to 5%.
 the overlay's tests then draw other chances, and two fail. `TestANodeThatLosesAllItsContactsFindsTheOneNodeOnItsSide` misses its 5 s on 7 of 16 seeds without the patch, and on 8 with it.
 Where we looked, the node needed up to 8.7 s, or had never heard of the other. That [has been mended](bugs/deserted-node-keeps-its-dead-contacts.md), and the change is back.
 
-It was mended, and the patch is in. At `979fc524`, three networks of twelve idle nodes of each build, side by side on a busy machine, took 0.95, 0.93 and 0.98 ms a second for a node. The release's took 1.04, 1.15 and 1.09.
+At `979fc524`, three networks of twelve idle nodes of each build, side by side on a busy machine, took 0.95, 0.93 and 0.98 ms a second for a node. The release's took 1.04, 1.15 and 1.09.
 
 ## What stands in the way
 

@@ -64,6 +64,14 @@ type offer struct {
 	pause   time.Duration
 	timer   *env.Timer
 	watch   *watch
+	// told has the latest peers that were given a record. Closer ones may have been found since.
+	told []*peer.Peer
+}
+
+// remember notes that a peer has been given a record.
+func (o *offer) remember(p *peer.Peer) {
+	others := slices.DeleteFunc(o.told, func(other *peer.Peer) bool { return other == p || other.Gone })
+	o.told = env.AppendLatest(others, 4*holders, p)
 }
 
 // New returns a directory that offers nothing.
@@ -90,7 +98,7 @@ func (d *Directory) Offer(services []string) {
 		if !slices.Contains(offers, o) {
 			o.timer.Stop()
 			if o.watch != nil {
-				d.notify(o.service, func(found []*peer.Peer) { d.withdraw(o.service, found) })
+				d.notify(o.service, func(found []*peer.Peer) { d.withdraw(o, found) })
 			}
 			o.watch = nil
 		}
@@ -128,16 +136,20 @@ func (d *Directory) announce(o *offer) {
 		for _, p := range found {
 			d.Uplink.Send(p, wire.Control, &wire.Provide{Service: o.service})
 			w.holders = append(w.holders, p.Key)
+			o.remember(p)
 		}
 		w.rest()
 	})
 }
 
 // withdraw keeps searches from finding a service that the node has left. Holders of 977975b4 let the record expire.
-func (d *Directory) withdraw(service uint64, from []*peer.Peer) {
-	for _, p := range from {
-		if d.offerOf(service) == nil && p.Abilities.Reads(wire.TypeWithdraw) {
-			d.Uplink.Send(p, wire.Control, &wire.Withdraw{Service: service})
+func (d *Directory) withdraw(o *offer, closest []*peer.Peer) {
+	for _, p := range closest {
+		o.remember(p)
+	}
+	for _, p := range o.told {
+		if d.offerOf(o.service) == nil && p.Abilities.Reads(wire.TypeWithdraw) {
+			d.Uplink.Send(p, wire.Control, &wire.Withdraw{Service: o.service})
 		}
 	}
 }

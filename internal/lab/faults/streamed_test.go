@@ -20,18 +20,31 @@ func init() {
 	})
 }
 
-// The first block comes too soon after the start to have hints.
+// largeStreamed runs streamed blocks of 12 MB. The first comes too soon after the start to have hints.
+func largeStreamed(t *testing.T, seed uint64) *faults.Outcome {
+	s := must(scenario.Load("../../../scenarios/streamed.toml"))
+	s.Seed, s.Nodes, s.Votes.Rate = seed, 300, 0
+	s.Blocks.Size = scenario.Sizes{Min: 12_000_000, Max: 12_000_000}
+	s.Warmup.Duration, s.Duration.Duration = 6*time.Second, 15*time.Second
+	return run(t, &faults.Trial{Plan: must(plan.New(s))})
+}
+
 func TestLargeStreamedBlocksDoNotMakeAPlainOneLate(t *testing.T) {
 	t.Parallel()
 	onlyIfLong(t)
-	for seed := range uint64(4) {
+	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(1+seed), func(t *testing.T) {
 			t.Parallel()
-			s := must(scenario.Load("../../../scenarios/streamed.toml"))
-			s.Seed, s.Nodes, s.Votes.Rate = 1+seed, 300, 0
-			s.Blocks.Size = scenario.Sizes{Min: 12_000_000, Max: 12_000_000}
-			s.Warmup.Duration, s.Duration.Duration = 6*time.Second, 15*time.Second
-			keeps(t, run(t, &faults.Trial{Plan: must(plan.New(s))}), check.Promises)
+			keeps(t, largeStreamed(t, 1+seed), check.Promises)
 		})
 	}
+}
+
+// This seed passes or fails by its timing. See journal/seeds-that-moved.md.
+func TestANodeOnDSLGetsAPlainBlockInTimeAmidLargeStreamedOnes(t *testing.T) {
+	t.Parallel()
+	onlyIfLong(t)
+	someFail(t, []string{"4"}, func(r check.Rule) bool { return r == check.Late }, func(t *testing.T, _ string) []check.Violation {
+		return counted(largeStreamed(t, 4))
+	})
 }

@@ -31,6 +31,9 @@ The same seed [took 12.0 s](sweeps-after-the-redesign.md) at `d4720439`, so we t
 From 4 to 12 s the node is sent 6 to 9.5 MB of shreds a second, and sends no Pull and no Seek at all. When the pushes ease, it pulls 7 MB in two seconds.
 So [the fix for this test](bugs/hints-shut-out-a-plain-block.md) does not make room here, and the pull does not get its tenth either. Why it asks for nothing is the next thing to trace.
 
+A second reader has a likely cause, from the code alone. `countUnasked` leaves the pull no share beside a push of over two buffers, on the ground that only small pushes follow each other for good. Hints of 12 MB do too.
+And `overdue` counts only a block that has begun. That reader takes both new marks for real faults that are left open, and not for wrong tests.
+
 ## Fresh schedules
 
 These mix votes, firewalls, trusted nodes and header versions. None showed a loss, a wrong answer or a panic.

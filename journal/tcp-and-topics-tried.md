@@ -92,3 +92,5 @@ An upgrade from `977975b4` now goes on to trusted nodes, header version 3, wide 
 | Two tests of streams that take the peer for `977975b4` | Sound. They test a connection for each topic, which only such a peer still has, and a new test covers the shared one. |
 | The topics' stranger skips the Topics frame | Sound. It hides no other frame. |
 | `ACallerWithTheAddressOfAUDPPeerLeavesThatSessionAlone`, with five nodes for four | As strict about addresses. But with four it showed a real fault, a producer on TCP that reaches two of three peers, which I saw too. That has since been fixed, and the test has four nodes again. |
+
+The record with everything together passed once more at `0e8d547a`, after the last change of the product, on the fresh seed 7731.

@@ -178,3 +178,8 @@ forty nodes get their shreds in the same 0.3 s. So what stands in the way is [th
 Nobody can relay what its producer has not sent, and a stalled host cannot make the time up without overflowing its modem. The third block had a median of 1.02 s and a tail that we did not trace. The p95s of the other twelve were 1.0 to 1.9 s.
 
 The late arrival was a node that restarted on a machine which lost 56%. Its socket dropped 9% of the packets, and it saved two blocks a second against the chain's 1.25, so it was level after 12 s.
+
+## The storm and the power loss, while they can still be mended
+
+**The question, written before the run.** Groups of votes, the budget for upkeep and the thin tables have never met a storm or a power loss on separate machines. Both broke promises at 10,000 nodes before, and smaller rehearsals [have flattered twice](real-machines.md).
+Do they keep them now, and if not, why? One run each on 125 machines of eight cores, early enough for a fix. The wide chain runs first, since the measured rate of relays has been tried on only 64 such machines.

@@ -96,3 +96,18 @@ func TestVotesThatAPartitionStoppedAreCounted(t *testing.T) {
 		t.Errorf("the deliveries are %+v", tally)
 	}
 }
+
+func TestALackOfUDPIsNoLackOfCapacity(t *testing.T) {
+	noUDP := degrade(sec, 0, link.Conditions{NoUDP: true}, producer)
+	w := newWorld(t)
+	w.suffer(noUDP)
+	w.nodes[producer].Publishes[3].ConfirmedAt = 19*sec + ms
+	w.expect(check.ConfirmedLate)
+
+	w = newWorld(t)
+	w.unpublish()
+	w.suffer(noUDP, fault(plan.FullDisk, 8*sec, 0, 3, 4, 5, 6, 7))
+	if excused := w.expect().Excused[check.Slots].Excused; excused[check.DiskFailing] != 1 {
+		t.Errorf("a slot that waited for full disks is tallied as %v", excused)
+	}
+}

@@ -93,7 +93,7 @@ func (n *node) replay(end time.Duration) {
 		n.hears.set(at, s.ClockOffset == 0 && !s.AppDown)
 		n.clockOff.set(at, s.ClockOffset != 0)
 		n.app.set(at, !s.AppDown)
-		n.slowed.set(at, s.Fsync > 0 || s.Link.UpMbit > 0 || s.Link.DownMbit > 0 || s.Link.NoUDP)
+		n.slowed.set(at, s.Fsync > 0 || s.Link.UpMbit > 0 || s.Link.DownMbit > 0)
 		n.cheats = n.cheats || !honest
 		if s.ClockOffset != offset {
 			n.jumps.extend(span{at, at + 1})

@@ -14,7 +14,7 @@ var combined = flag.Uint64("combined", 2, "how many schedules of combined featur
 
 func TestNoNodeFailsWhereFeaturesMeet(t *testing.T) {
 	t.Parallel()
-	for seed := range *combined {
+	for seed := firstCombined(); seed < firstCombined()+*combined; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			trial := must(faults.DrawCombined(seed))
@@ -33,4 +33,14 @@ func TestNoNodeFailsWhereFeaturesMeet(t *testing.T) {
 			}
 		})
 	}
+}
+
+// firstCombined returns -first, or zero if that is not given.
+func firstCombined() (seed uint64) {
+	flag.Visit(func(f *flag.Flag) {
+		if f.Name == "first" {
+			seed = *first
+		}
+	})
+	return seed
 }

@@ -262,6 +262,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A download was cut short when a compaction moved its block](reader-races-compaction.md)
 - [A version that one peer held made a node at a checkpoint unready](replaced-deferred-block-unreadies-checkpoint-node.md)
 - [A stream's replay used up the allowance for live blocks](replay-starves-live.md)
+- [A switch back to header version 2 looked like a fork](switch-back-to-version-2-shows-a-fork.md)
 - [The reserve was too small for the positions of many consumers](reserve-too-small-for-cursors.md)
 - [A peer with the old history let an old acknowledgement release new blocks](reset-with-an-old-peer-releases-blocks.md)
 - [A restart dropped a sibling that a consumer had not read](restart-drops-a-consumers-sibling.md)

@@ -70,6 +70,12 @@ func (r ref) fits(l block.LongLineage) bool {
 	return r.is(salted) || r.is(r.salt.refOf(shortened(l)))
 }
 
+// checkable reports whether a lineage that r does not fit is another block's. Half of a salted ref may stand for a long
+// lineage, which the short one does not give.
+func (r ref) checkable(l block.LongLineage) bool {
+	return r.salt == 0 || r.high != 0 || l.Tail != block.Digest{}
+}
+
 // names reports whether r stands for a block. Older stores have a header's own ref in place of its lineage.
 func (r ref) names(b Block) bool { return r.known() && (r.fits(b.Lineage) || r.fits(b.own())) }
 

@@ -42,7 +42,7 @@ func (e Evidence) judge(m Mark) []verdict {
 }
 
 func (e Evidence) check(m Mark) (confirmed, contradicted bool) {
-	t := m.unpackEnds()
+	t := m.tree()
 	return t.newView(e.History, m.Seq, m.Seq+1).check(t.name())
 }
 

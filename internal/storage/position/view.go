@@ -253,6 +253,11 @@ func (n name) precedes(next *verdict) bool {
 	return sameBody && (!n.ref.known() || next.Parent == 0 || n.ref.fits(next.ParentLineage()))
 }
 
+// excludes reports whether a block of the next number cannot be a child of the named one.
+func (n name) excludes(next *verdict) bool {
+	return n.hasHash() && next.Prev != n.hash || !n.precedes(next) && n.ref.checkable(next.ParentLineage())
+}
+
 // check says whether a held header bears a name out, and if not, whether one has another block in its place.
 func (v *view) check(n name) (confirmed, contradicted bool) {
 	if !n.ref.known() && !n.hasHash() {
@@ -263,7 +268,7 @@ func (v *view) check(n name) (confirmed, contradicted bool) {
 		return confirmed, !confirmed
 	}
 	confirmed = v.find(n.seq+1, n.precedes) != nil
-	return confirmed, !confirmed && len(v.versions(n.seq+1)) > 0
+	return confirmed, !confirmed && v.find(n.seq+1, n.excludes) != nil
 }
 
 // walk goes down a branch, whose last block has a hash unless that is zero.

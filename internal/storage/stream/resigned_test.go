@@ -90,3 +90,36 @@ func TestOtherBytesAmongThoseThatAreSignedAgainInAnotherHeaderVersionCome(t *tes
 		}
 	}
 }
+
+// A block of version 2 has too little of its parent's lineage to give that parent's salted name.
+func TestAHoleBelowASwitchBackToHeaderVersion2IsNoFork(t *testing.T) {
+	t.Parallel()
+	const taken, held = 54, 13
+	for back := uint64(held + 2); back <= taken+1; back++ {
+		items := switching(taken+1, 0, 1, back)
+		r := readerOf(t, nil)
+		r.drain(stream.Follow(saltingStore(t, true, items[:taken]), nil))
+		s := saltingStore(t, false, append(items[:held:held], items[back-1]))
+		r.resume(s)
+		st.Save(t, s, 0, slices.Concat(items[held:back-1], items[back:])...)
+		if r.resume(s); len(r.got) != len(items) || r.repeats > 0 {
+			t.Errorf("with a switch at %d, the reader has %d of %d blocks, and %d repeats", back, len(r.got), len(items), r.repeats)
+		}
+	}
+}
+
+func TestAForkThatOnlyASaltedNameCouldShowComesWithItsHeaders(t *testing.T) {
+	t.Parallel()
+	const taken, odd = 54, 12
+	for back := uint64(odd + 3); back <= taken; back++ {
+		r := readerOf(t, nil)
+		r.drain(stream.Follow(saltingStore(t, true, switching(taken, 0, 1, back)), nil))
+		other := switching(taken, odd, 1, back)
+		s := saltingStore(t, false, append(other[:odd+1:odd+1], other[back-1]))
+		r.resume(s)
+		st.Save(t, s, 0, slices.Concat(other[odd+1:back-1], other[back:])...)
+		if r.resume(s); !r.got[st.After(other[odd-1])] {
+			t.Errorf("with a switch at %d, the other block %d never comes", back, odd)
+		}
+	}
+}

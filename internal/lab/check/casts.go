@@ -23,7 +23,8 @@ func (b *ballot) checkCasts(n *node) {
 	var limit, uplink env.Bucket
 	var allowed int                // refusals that the present overload still excuses
 	var overloadEnds time.Duration // when that allowance lapses
-	healthy, refused := 0, 0
+	var refused []time.Duration
+	healthy := 0
 	size, publishing := b.voteOnWire(), b.publishing(n)
 	for v := range b.schedule.Of(n.Index) {
 		if v.At > overloadEnds {
@@ -55,12 +56,14 @@ func (b *ballot) checkCasts(n *node) {
 		// An event that raises the rate beyond the promised one hits every voter.
 		flooded := !b.promised.has(v.ID) && b.plan.Votes.Phases[0].Rate <= promisedVoteRate
 		if limit.Take(v.At, 1, rate, rate) && spared && !flooded {
-			healthy++
-			refused += one(!accepted)
+			if healthy++; !accepted {
+				refused = append(refused, v.At)
+			}
 		}
 	}
-	if refused*refusedOneIn > healthy {
-		b.violate(VotesRefused, "%v refused %d of the %d votes that it had no cause to", n, refused, healthy)
+	if len(refused)*refusedOneIn > healthy {
+		b.violate(VotesRefused, "%v refused %d of the %d votes that it had no cause to, from %s to %s",
+			n, len(refused), healthy, stamp(refused[0]), stamp(refused[len(refused)-1]))
 	}
 }
 

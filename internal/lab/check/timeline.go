@@ -14,6 +14,8 @@ type Timeline struct {
 	// Most is the first nine tenths of each block's samples, and Last the others.
 	Most Group `json:"first_90_percent"`
 	Last Group `json:"last_10_percent"`
+	// ByStolen is empty in a simulation.
+	ByStolen []Band `json:"by_stolen_share,omitempty"`
 }
 
 // Phase is when half of the nodes, nine tenths and the last one had come so far. Each is the median over the blocks.
@@ -74,10 +76,11 @@ func (c *checker) timeline(byBlock [][]Arrival) *Timeline {
 			}
 		}
 	}
-	uses := map[int][]record.Use{}
+	uses, machines := map[int][]record.Use{}, map[int]*machineSum{}
 	for _, h := range c.record.Hosts {
-		uses[h.Index] = h.Load.Uses
+		uses[h.Index], machines[h.Index] = h.Load.Uses, &machineSum{}
 	}
+	machineOf := func(node int) int { return record.MachineOf(node, max(1, c.record.Machines)) }
 	var (
 		marks      [len(phaseNames)][3][]Seconds
 		most, last groupSum
@@ -102,13 +105,21 @@ func (c *checker) timeline(byBlock [][]Arrival) *Timeline {
 				sum = &last
 			}
 			c.addPassage(sum, v, p)
-			sum.addUse(uses[record.MachineOf(p.n.Index, max(1, c.record.Machines))], v.at, until)
+			sum.Machine.add(uses[machineOf(p.n.Index)], v.at, until)
+		}
+		for index, m := range machines {
+			m.use.add(uses[index], v.at, until)
+		}
+		for _, a := range byBlock[i] {
+			if m := machines[machineOf(a.Node)]; m != nil {
+				m.latencies = append(m.latencies, a.Latency)
+			}
 		}
 	}
 	if most.samples == 0 {
 		return nil
 	}
-	t := &Timeline{Most: most.means(), Last: last.means()}
+	t := &Timeline{Most: most.means(), Last: last.means(), ByStolen: bands(machines)}
 	for phase, name := range phaseNames {
 		m := marks[phase]
 		t.Phases = append(t.Phases, Phase{name, percentiles(m[0]).P50, percentiles(m[1]).P50, percentiles(m[2]).P50})
@@ -160,8 +171,8 @@ func (c *checker) addPassage(g *groupSum, v *version, p passage) {
 	}
 }
 
-// addUse adds a machine's time between the readings that are nearest outside a span.
-func (g *groupSum) addUse(uses []record.Use, from, to time.Duration) {
+// add adds a machine's time between the readings that are nearest outside a span.
+func (m *Processors) add(uses []record.Use, from, to time.Duration) {
 	search := func(at time.Duration) int {
 		i, _ := slices.BinarySearchFunc(uses, at, func(u record.Use, at time.Duration) int { return cmp.Compare(u.At, at) })
 		return i
@@ -169,7 +180,7 @@ func (g *groupSum) addUse(uses []record.Use, from, to time.Duration) {
 	if len(uses) == 0 {
 		return
 	}
-	a, b, m := uses[max(0, search(from)-1)], uses[min(search(to), len(uses)-1)], &g.Machine
+	a, b := uses[max(0, search(from)-1)], uses[min(search(to), len(uses)-1)]
 	if b.Idle < a.Idle || b.User < a.User {
 		return // the machine has restarted
 	}
@@ -185,10 +196,15 @@ func (g *groupSum) means() Group {
 		*s /= Seconds(samples)
 	}
 	mean.Upload, mean.Pulled = mean.Upload/samples, mean.Pulled/samples
-	m := &mean.Machine
-	total := m.User + m.Kernel + m.Stolen + m.Disk + m.Idle
-	for _, share := range []*float64{&m.User, &m.Kernel, &m.Stolen, &m.Disk, &m.Idle} {
+	mean.Machine = mean.Machine.shares()
+	return mean
+}
+
+// shares turns sums of times into shares of their total.
+func (m *Processors) shares() Processors {
+	s, total := *m, m.User + m.Kernel + m.Stolen + m.Disk + m.Idle
+	for _, share := range []*float64{&s.User, &s.Kernel, &s.Stolen, &s.Disk, &s.Idle} {
 		*share = ratio(*share, total)
 	}
-	return mean
+	return s
 }

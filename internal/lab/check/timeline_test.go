@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,5 +54,28 @@ func TestTheTimelineDividesEachLatencyAmongThePhases(t *testing.T) {
 	}
 	if g.Machine.Stolen < 0.95 {
 		t.Errorf("the machine's time is not that of the blocks' spreading: %+v", g.Machine)
+	}
+}
+
+func TestLatenciesAreGroupedByWhatTheHostsTook(t *testing.T) {
+	w := newWorld(t)
+	for _, n := range w.nodes[1:] {
+		for _, s := range n.Saves {
+			n.Steps = append(n.Steps, record.Steps{At: s.At, Ref: s.Ref})
+		}
+	}
+	w.record.Machines = 4
+	for index, stolen := range []int32{9, 30, 2, 100} {
+		host := record.Host{Index: index}
+		for tenth := range int32(400) {
+			host.Load.Uses = append(host.Load.Uses, record.Use{At: time.Duration(tenth) * 100 * ms, Stolen: tenth * stolen, Idle: tenth * (100 - stolen)})
+		}
+		w.record.Hosts = append(w.record.Hosts, host)
+	}
+
+	// Node i is on machine i%4, and has each block after i tenths of a second.
+	want := []check.Band{{From: 0, Machines: 2, P50: 0.4, P95: 0.6}, {From: 0.3, Machines: 2, P50: 0.3, P95: 0.7}}
+	if got := w.expect().Timeline.ByStolen; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }

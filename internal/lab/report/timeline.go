@@ -7,7 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/check"
 )
 
-// writeTimeline writes two tables, with a tab between the cells.
+// writeTimeline writes its tables, with a tab between the cells.
 func writeTimeline(w io.Writer, t *check.Timeline) {
 	if t == nil {
 		return
@@ -41,5 +41,11 @@ func writeTimeline(w io.Writer, t *check.Timeline) {
 		shares("  stolen by its host", m.Stolen, n.Stolen)
 		shares("  idle for the disk", m.Disk, n.Disk)
 		shares("  idle", m.Idle, n.Idle)
+	}
+	if len(t.ByStolen) > 1 {
+		fmt.Fprint(w, "\nStolen by the host\tmachines\tp50\tp95\n")
+		for _, band := range t.ByStolen {
+			fmt.Fprintf(w, "from %.0f%%\t%d\t%s\t%s\n", 100*band.From, band.Machines, secs(band.P50), secs(band.P95))
+		}
 	}
 }

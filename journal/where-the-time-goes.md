@@ -183,3 +183,23 @@ The late arrival was a node that restarted on a machine which lost 56%. Its sock
 
 **The question, written before the run.** Groups of votes, the budget for upkeep and the thin tables have never met a storm or a power loss on separate machines. Both broke promises at 10,000 nodes before, and smaller rehearsals [have flattered twice](real-machines.md).
 Do they keep them now, and if not, why? One run each on 125 machines of eight cores, early enough for a fix. The wide chain runs first, since the measured rate of relays has been tried on only 64 such machines.
+
+**The answer,** at `74a1ab71`, for 152 core-hours: the wide chain is at its aim, and the other two still break promises on machines that are out of CPU. These had AVX-512.
+Ten machines really lost their power for 4 s, and ten others were cut off for 14 s.
+
+| run, in this order | seed | p50, s | p95, s | stolen from the first 90%; the last tenth | p95 where under 10% was stolen | promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| `wide-chain`, 125 nodes, on cold memory | 9411 | 0.81 | 1.27 | 10%; 34% | 1.24 | kept |
+| the same | 9412 | 0.77 | 1.14 | 13%; 47% | 1.04 | kept |
+| `vote-storm`, one reader in ten | 9413 | 0.73 | 1.44 | 12%; 49% | 0.90 | 8 late arrivals; 99.86% of the votes, and 15 readers lost over 1% |
+| `larkspur` with the power loss and the cut | 9414 | 0.80 | 2.27 | 9%; 45% | 2.07 | 183 late arrivals; one node lost 14% of its votes |
+
+- **The storm.** All eight late arrivals were on one machine that lost half of its processors. The ten readers that the report lists were on that one and two more, which lost over 40%.
+  Three readers there were killed by the scenario while they were 10 s behind, and had not yet counted what they lacked. So the 8 s within which a loss is counted do not hold on such a machine.
+- **The power loss.** The ten late arrivals that the report lists were on two of the ten restarted machines. One of those was over 85% busy for 14 s, and its nodes were ready after 8 to 22 s.
+  We looked for waste. In a profile of 140 nodes on one machine, a restart cost a node 140 ms beside its usual 18 a second: a third for handshakes, and the rest in many small parts. Reading a network file of 1,000 voters adds about 60 ms on a busy machine.
+  Real nodes made 380 handshakes each, and their machines spent as much in the kernel as in user code. A node has a tenth of a core, of which the live load takes half. So the catch-up needs nearly the promised 10 s, and a slower machine misses them.
+  [Fewer packets for each peer](restart-of-a-machine.md#what-is-left) would help, which changes the handshake. We did not begin that so late.
+- **Its p95** is set by the seconds after the heal. One block had been published on the cut side, so 9,200 nodes pulled it while 800 pulled three, and the next block's producer, on a machine that lost over 40%, needed 0.86 s to save it. The five blocks before the faults' end had p95s of 1.4 to 1.8 s.
+
+The report now groups the machines by their stolen share. Our own scripts had done that so far, and had taken the kernel's running totals for readings of the moment. So the shares that the last section gives for single producers are means over the run until then.

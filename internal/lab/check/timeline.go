@@ -202,7 +202,7 @@ func (g *groupSum) means() Group {
 
 // shares turns sums of times into shares of their total.
 func (m *Processors) shares() Processors {
-	s, total := *m, m.User + m.Kernel + m.Stolen + m.Disk + m.Idle
+	s, total := *m, m.User+m.Kernel+m.Stolen+m.Disk+m.Idle
 	for _, share := range []*float64{&s.User, &s.Kernel, &s.Stolen, &s.Disk, &s.Idle} {
 		*share = ratio(*share, total)
 	}

@@ -276,6 +276,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `own-uplink-confirms` | `2a49cb09` | [full-links](full-links.md) |
 | `late-blocks-keep-their-debt`, `drafts-wait-for-repair` | `7d18bcbf` | [sweeps-after-the-redesign](sweeps-after-the-redesign.md) |
 | `slow-downlink-switches`, `half-of-the-link-each` | `b5214aba` | [late-arrivals](late-arrivals.md) |
+| `ended-push-switches` | `74a1ab71` | [ended-push-starves-its-pull](bugs/ended-push-starves-its-pull.md) |
 | `punchable-acquaintances` | `41826a30` | [final-sweeps](final-sweeps.md) |
 | `refusal-of-one-block` | `b4cd4232` | [slack-in-the-schedules](slack-in-the-schedules.md) |
 | `pulls-own-limit` | `8391f452` | [return-to-a-full-link](return-to-a-full-link.md) |

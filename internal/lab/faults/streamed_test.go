@@ -32,19 +32,10 @@ func largeStreamed(t *testing.T, seed uint64) *faults.Outcome {
 func TestLargeStreamedBlocksDoNotMakeAPlainOneLate(t *testing.T) {
 	t.Parallel()
 	onlyIfLong(t)
-	for seed := range uint64(3) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(1+seed), func(t *testing.T) {
 			t.Parallel()
 			keeps(t, largeStreamed(t, 1+seed), check.Promises)
 		})
 	}
-}
-
-// This seed passes or fails by its timing. See journal/seeds-that-moved.md.
-func TestANodeOnDSLGetsAPlainBlockInTimeAmidLargeStreamedOnes(t *testing.T) {
-	t.Parallel()
-	onlyIfLong(t)
-	someFail(t, []string{"4"}, func(r check.Rule) bool { return r == check.Late }, func(t *testing.T, _ string) []check.Violation {
-		return counted(largeStreamed(t, 4))
-	})
 }

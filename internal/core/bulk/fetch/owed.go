@@ -38,11 +38,12 @@ func (f *Fetcher) buffer() float64 {
 	return max(f.rate()*max(owedTime, f.link.trip/2).Seconds(), leastOwed)
 }
 
-// pushed returns the bytes that pushes have yet to bring, and the most of one block.
+// pushed returns the bytes that pushes have yet to bring, and the most of one block. A push that has ended brings none:
+// its block would else keep the downlink from its own pull.
 func (f *Fetcher) pushed() (all, widest float64) {
 	for _, t := range f.lanes[live].open {
-		if t.held > 0 && t.collecting() {
-			bytes := float64(t.lacking())
+		if t.held > 0 && t.collecting() && f.Push.Expects(t.Ref, f.Env.Now()-t.Born) > 0 {
+			bytes := float64(t.missing() * t.parts.Layout.ShredSize)
 			all, widest = all+bytes, max(widest, bytes)
 		}
 	}

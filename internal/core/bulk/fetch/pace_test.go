@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/fetch"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 func TestOnlyCatchUpLeavesRoomForWhatAnotherServiceHasBooked(t *testing.T) {
@@ -90,6 +92,51 @@ func TestANodeStaysBehindWhileLiveBlocksTakeAllOfThePace(t *testing.T) {
 	}
 	if r.run(1500 * time.Millisecond); !asker.fetcher.Behind() {
 		t.Error("it is not behind")
+	}
+}
+
+// fillDownlink has bytes arrive unasked at the link's rate, as the hints of later blocks do.
+func (n *node) fillDownlink() {
+	n.fetcher.Cap = linkRate
+	began := n.rig.env.Now()
+	n.fetcher.Received = func() int { return n.received + int(linkRate*(n.rig.env.Now()-began).Seconds()) }
+}
+
+func TestOnlyAWidePushThatGoesOnLeavesThePullNoShareOfAFullDownlink(t *testing.T) {
+	const share = 3 * linkRate / 10 // of 3 s
+	short, later := newSample(1, 1, 12_000_000), newSample(2, 1, 12_000_000)
+	for _, goesOn := range []bool{false, true} {
+		r := newRig(t, 2)
+		holder, asker := r.nodes[0], r.nodes[1]
+		asker.fillDownlink()
+		asker.fetcher.Book(linkRate / 10)
+		holder.hold(short, 0)
+		first := func(stripe int) bool { return stripe == 0 }
+		asker.pushed(short, first).Offer(asker.peers[holder.index], r.env)
+		asker.pushed(later, first)
+		if goesOn {
+			asker.expected = map[block.Ref]int{later.Ref(): later.Layout().Data}
+		}
+		if r.run(3 * time.Second); goesOn && holder.sent > share/10 || !goesOn && holder.sent < share*2/3 {
+			t.Errorf("it pulled %d bytes in 3 s, and the later block's push goes on: %v", holder.sent, goesOn)
+		}
+	}
+}
+
+func TestAnOverdueBlockMakesANodeBehindFromItsFirstAnswer(t *testing.T) {
+	for _, served := range []bool{true, false} {
+		r := newRig(t, 2)
+		holder, asker, b := r.nodes[0], r.nodes[1], newSample(1, 1, 16_000_000)
+		asker.fillDownlink()
+		holder.hold(b, 3*time.Second)
+		if !served {
+			holder.alter = func(wire.Message) wire.Message { return nil }
+		}
+		asker.fetcher.Remove(asker.want(newSample(2, 1, 12_000_000), 0)) // the chain is busy
+		asker.want(b, 3*time.Second, holder)
+		if r.run(500 * time.Millisecond); asker.fetcher.Behind() != served {
+			t.Errorf("after %d bytes, behind is not %v", holder.sent, served)
+		}
 	}
 }
 

@@ -53,8 +53,9 @@ type node struct {
 	up      float64      // its uplink, if that is not linkRate
 	// backlog is how long each message to it waits, as in a TCP connection.
 	backlog time.Duration
-	// pushArrives is what the fetcher is told of the push.
+	// pushArrives and expected, in shreds, are what the fetcher is told of the push.
 	pushArrives bool
+	expected    map[block.Ref]int
 	// alter sees each message as it leaves, and returns what to send instead, or nil.
 	alter func(wire.Message) wire.Message
 
@@ -151,9 +152,9 @@ func (n *node) receive(from *node, m wire.Message) {
 func (n *node) rates() (up, down float64) {
 	return cmp.Or(n.up, linkRate), cmp.Or(n.fetcher.Cap, linkRate)
 }
-func (*node) Expects(block.Ref, time.Duration) int { return 0 }
-func (n *node) Busy() bool                         { return n.pushArrives }
-func (*node) SayDone(block.Ref)                    {}
+func (n *node) Expects(ref block.Ref, _ time.Duration) int { return n.expected[ref] }
+func (n *node) Busy() bool                                 { return n.pushArrives }
+func (*node) SayDone(block.Ref)                            {}
 
 // sample is a block and its encoding. Nothing here checks signatures.
 type sample struct {

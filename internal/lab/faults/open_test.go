@@ -33,8 +33,6 @@ var closeCalls = []string{
 	"99300677f", "77300016f", "77300033f", "92000053f",
 	// A start waits for blocks whose only holder is mute, while a greedy producer's blocks keep coming.
 	"2028",
-	// A start waits for blocks whose only holder corrupts them, and still answers each pull.
-	"2162",
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
 	"3094f",
 	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.

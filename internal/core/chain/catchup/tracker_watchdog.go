@@ -41,12 +41,15 @@ func (s *Watchdog) Reset(now env.Time) {
 	clear(s.own)
 }
 
-// allow gives a block a window of its own from some time on.
+// allow gives a block a window of its own from some time on, unless it has had one. A block whose fetch has failed
+// is named again by each peer that has a later one, and would else be waited for afresh.
 func (s *Watchdog) allow(ref block.Ref, from env.Time) {
 	if s.own == nil {
 		s.own = map[block.Ref]env.Time{}
 	}
-	s.own[ref] = max(s.own[ref], from)
+	if _, had := s.own[ref]; !had {
+		s.own[ref] = from
+	}
 }
 
 // takeOver has a wait that has ended go on with what another has been waiting for, in that one's window.

@@ -14,7 +14,7 @@ The price is that a peer which reports a stranger early makes later holders coun
 
 | test or seed | moved by | cause | now |
 | --- | --- | --- | --- |
-| 2162, a start that is 3.2 s late | the idle dial rounds, `01a2860d` | The only holder of seven blocks corrupts them, and answers a pull every 2 s. The start ends 3.6 s after its last answer. This is read from the messages, and matches [the old cause](slack-in-the-schedules.md#traced-and-left-open). | A close call: it may be late, and fail in no other way. **That is weaker than before.** |
+| 2162, a start that is 3.2 s late | the idle dial rounds, `01a2860d` | The only holder of seven blocks corrupts them, and answers a pull every 2 s. The start ends 3.6 s after its last answer. This is read from the messages, and matches [the old cause](slack-in-the-schedules.md#traced-and-left-open). | A close call: it may be late, and fail in no other way. **That is weaker than before.** [Since fixed](bugs/failed-block-renews-a-start.md): the cause was another. |
 | 25000191s, a mean of 6.18 for 6 | the [earlier repair](earlier-repair.md) | The old one: among four nodes, a delegate is corrupt. | It passes again since the next changes, by its timing only. |
 | The known bug of 50 of 101 nodes passed | probably the overlay's last two changes | Not a fix. That side's samples are now right, as are those of 80 more restarts on five sides. | It is an ordinary test. The known bug has a random 58 of 120, where 16 of 16 restarts are wrong. |
 | `TestANodeThatLagsDoesNotGather` | the new [promptness](slow-machines.md) | A regression: a node that lagged by 100 ms gathered votes again. | Fixed by its author, with the test unchanged. |
@@ -33,6 +33,8 @@ So [the fix for this test](bugs/hints-shut-out-a-plain-block.md) does not make r
 
 A second reader has a likely cause, from the code alone. `countUnasked` leaves the pull no share beside a push of over two buffers, on the ground that only small pushes follow each other for good. Hints of 12 MB do too.
 And `overdue` counts only a block that has begun. That reader takes both new marks for real faults that are left open, and not for wrong tests.
+
+It has [since been traced and fixed](bugs/ended-push-starves-its-pull.md), and the seed is an ordinary test again.
 
 ## Fresh schedules
 

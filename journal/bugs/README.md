@@ -326,6 +326,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Each stranger could add 5 s to a start](late-answers-hold-start.md)
 - [Blocks that were late already went before one that could be on time](late-blocks-go-first.md)
 - [Claims that nobody served were waited for twice, or for as long as other blocks came](late-claims-renew-a-start.md)
+- [A start waited twice for a block that nobody served](failed-block-renews-a-start.md)
 - [Keys that were listed during a start had their blocks called lost](listed-late-loses-own-blocks.md)
 - [A lowered rate limit kept earlier blocks out](lowered-limit-blocks-catch-up.md)
 - [Two of three reachable nodes had no proof of it, and no quorum](majority-without-proof-deadlock.md)
@@ -710,6 +711,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A voter refused casts for seconds after its downlink had recovered](recovered-downlink-unmeasured.md)
 - [A node that restarted in a storm missed votes of its window, and did not count them](restart-in-a-storm.md)
 - [A reader was not told of the votes that its node had lost](restart-on-a-full-link-loses-votes.md)
+- [A restarted node lacked a vote when a short run ended](vote-came-after-the-run.md)
 - [A sentry whose judge was down swallowed its validator's votes](sentry-judge-down-swallows-votes.md)
 - [Votes that were shed in a flood were in no counter of their voter](shed-votes-uncounted.md)
 - [One slow node made healthy voters lose votes for everybody](slow-bystander.md)
@@ -741,6 +743,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [The collector stayed eager after the pool had emptied](collector-stays-eager.md)
 - [A form without spans=true became the block](form-without-spans-is-the-block.md)
 - [Streamed blocks kept the plain one before them from a slow link](hints-shut-out-a-plain-block.md)
+- [A push that had ended kept the downlink from its own pull](ended-push-starves-its-pull.md)
 - [The pool took twice its memory](pool-takes-twice-its-memory.md)
 - [A quiet builder lost its streamed block](quiet-builder-loses-its-block.md)
 - [An oddly encoded proposal panicked the next proposer](reproposed-block-panics.md)

@@ -36,12 +36,17 @@ func (a Allowance) minus(b Allowance) Allowance {
 	return Allowance{a.blocks - b.blocks, a.bytes - b.bytes}
 }
 
-// within reports whether the allowance, which has just paid a price, is at most a burst ahead. OwnBurst always fits
-// that price, and a block of the default's largest size. So nodes agree on it whatever their files' max_block_bytes.
+// ownBurst returns how far ahead a producer may be after it has paid a price. That price always fits, and so does
+// a block of the default's largest size. So nodes agree on it whatever their files' max_block_bytes.
+func ownBurst(paid Allowance, limits network.Limits) Allowance {
+	return Price(network.DefaultMaxBlockBytes, limits).AtLeast(paid).since(OwnBurst)
+}
+
+// within reports whether the allowance, which has just paid a price, is at most a burst ahead.
 func (a Allowance) within(now env.Time, paid Allowance, limits network.Limits, burst time.Duration) bool {
-	largest := Price(network.DefaultMaxBlockBytes, limits).AtLeast(paid)
-	fits := func(used, least env.Time) bool {
-		return float64(used-now) <= float64(max(OwnBurst, least))*float64(burst)/float64(OwnBurst)
+	largest := ownBurst(paid, limits)
+	fits := func(used, own env.Time) bool {
+		return float64(used-now) <= float64(own)*float64(burst)/float64(OwnBurst)
 	}
 	return fits(a.blocks, largest.blocks) && fits(a.bytes, largest.bytes)
 }
@@ -56,8 +61,12 @@ func (a Allowance) pay(now env.Time, price Allowance, limits network.Limits, bur
 	return a, a.within(now, price, limits, burst)
 }
 
-// Excess returns how long it takes until the allowance is no more than OwnBurst ahead.
-func (a Allowance) Excess(now env.Time) time.Duration { return max(a.blocks, a.bytes) - now - OwnBurst }
+// Wait returns how long it takes until After finds enough for a producer's own block.
+func (a Allowance) Wait(now env.Time, size uint32, limits network.Limits) time.Duration {
+	price := Price(size, limits)
+	from := a.plus(price).minus(ownBurst(price, limits))
+	return max(from.blocks, from.bytes, now) - now
+}
 
 // Before undoes After.
 func (a Allowance) Before(size uint32, limits network.Limits) Allowance {

@@ -1,0 +1,83 @@
+package larkcast_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+// rated returns a node whose key may publish so many bytes a second, and has just used its whole burst of 16 MiB.
+func rated(t *testing.T, rate float64) *nodetest.Member {
+	net := nodetest.New(t, 1)
+	net.Network.Limits.BlockBytesPerSecond = rate
+	net.Write()
+	m := net.StartAll()[0]
+	m.MustPublish(nodetest.Random(16 << 20))
+	return m
+}
+
+// publishAsTold publishes a new block, and comes back whenever it is told to. It returns how often that was.
+func publishAsTold(ctx context.Context, m *nodetest.Member, size int) (refusals int, err error) {
+	for body := nodetest.Random(size); ; refusals++ {
+		_, err := m.Publish(ctx, larkcast.NextSeq, body)
+		busy, refused := errors.AsType[*larkcast.BusyError](err)
+		if !refused || ctx.Err() != nil {
+			return refusals, err
+		}
+		time.Sleep(busy.RetryAfter)
+	}
+}
+
+func TestSmallerBlocksDoNotKeepALargeOneOverTheRateLimit(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := rated(t, 1<<20)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		var small sync.WaitGroup
+		defer small.Wait()
+		defer cancel()
+		for range 2 {
+			small.Go(func() {
+				for ctx.Err() == nil {
+					_, _ = publishAsTold(ctx, m, 200<<10)
+				}
+			})
+		}
+		for range 2 {
+			if refusals, err := publishAsTold(ctx, m, 2<<20); err != nil {
+				t.Fatalf("after %d refusals: %v", refusals, err)
+			}
+		}
+	})
+}
+
+func TestAKeyOverItsRateIsToldWhenItsBlockFits(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m, began := rated(t, 100<<10), time.Now()
+		refusals, err := publishAsTold(t.Context(), m, 1000<<10)
+		if took := time.Since(began); err != nil || refusals != 1 || took < 9*time.Second || took > 11*time.Second {
+			t.Errorf("a block that needs 10 s of the rate took %v and %d refusals: %v", took, refusals, err)
+		}
+	})
+}
+
+func TestADraftDoesNotWaitForARateThatItsPatienceWillNotSee(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m, began := rated(t, 100<<10), time.Now()
+		for _, patience := range []time.Duration{0, 0, 8 * time.Second} {
+			if _, err := m.PublishDraft(t.Context(), larkcast.Draft{Body: nodetest.Random(1000 << 10), Patience: patience}); !errors.Is(err, larkcast.ErrBusy) {
+				t.Fatal(err)
+			}
+		}
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("the refusals took %v", took)
+		}
+	})
+}

@@ -90,3 +90,10 @@ func TestAnEmptyBodyInChunksIsNoBody(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEmptyNameIsNotRedirectedToAnotherRequest(t *testing.T) {
+	nodetest.Virtual(t, func(t *testing.T) {
+		c := newCaller(t, nodetest.Running(t, 1)[0])
+		c.open("POST /v1/topics//batch", strings.NewReader(`{"messages": ["AA=="]}`), http.StatusNotFound) //nolint:bodyclose // closed when the test ends
+	})
+}

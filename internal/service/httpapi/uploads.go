@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,13 +31,15 @@ var errNoRoom = &Problem{Code: "busy", Message: "other requests take the memory 
 type uploads struct {
 	mu       sync.Mutex
 	taken    int64
+	tickets  atomic.Uint64
 	arriving map[*upload]time.Time // since when
-	waiting  []*waiter             // in the order of their turns
+	waiting  []*waiter             // by their tickets
 }
 
 // waiter is a body that waits for room. Smaller ones may pass it into half its size, which it would leave free.
 // Each gets at most half of what is left of that, as in take.
 type waiter struct {
+	body   *upload
 	size   int64
 	passed int64         // what those take
 	look   chan struct{} // there may be room
@@ -47,8 +50,10 @@ type upload struct {
 	io.Reader
 	pool    *uploads
 	control *http.ResponseController
-	begun   bool
-	grows   bool // its charge follows what has been read
+	ctx     context.Context
+	ticket  uint64 // the order of the requests
+	ended   bool   // there is no more to come
+	grows   bool   // its charge follows what has been read
 	read    int64
 	// The pool's mutex guards the rest.
 	size   int64
@@ -62,7 +67,7 @@ func (p *uploads) limiting(limit int64, e endpoint) endpoint {
 		if r.ContentLength == 0 {
 			return e(w, r)
 		}
-		u := &upload{Reader: r.Body, pool: p, control: http.NewResponseController(w)}
+		u := &upload{Reader: r.Body, pool: p, control: http.NewResponseController(w), ctx: r.Context(), ticket: p.tickets.Add(1)}
 		size := r.ContentLength
 		if r.Header.Get("Content-Encoding") != "" {
 			size = min(size, limit) * maxInflation
@@ -75,24 +80,35 @@ func (p *uploads) limiting(limit int64, e endpoint) endpoint {
 		}
 		size = min(size, maxCharge)
 		var err error = errNoRoom
-		if p.await(r.Context(), u, size) {
+		if p.await(u, size) {
 			defer u.Close()
 			paced := *r
 			paced.Body = u
 			err = e(w, &paced)
 		}
-		if err == nil || u.begun || r.ContentLength > limit || r.Header.Get("Expect") != "" {
+		if err == nil || u.ended {
 			return err
 		}
-		// Many clients read no answer before they have sent their body, so it is read and thrown away.
-		u.Close()
-		_ = u.control.EnableFullDuplex()
-		defer r.Body.Close() // in full duplex, the server's own Close would race with its next read
-		refuse(w, err)
-		if u.control.Flush() == nil && u.await(time.Now().Add(StallLimit)) {
-			_, _ = io.CopyN(io.Discard, r.Body, limit)
-		}
+		u.refuseEarly(w, r, err)
 		return nil
+	}
+}
+
+// refuseEarly answers a request whose body is still coming. Many clients read no answer before they have sent
+// all of it, so the rest is read and thrown away.
+func (u *upload) refuseEarly(w http.ResponseWriter, r *http.Request, err error) {
+	u.Close()
+	_ = u.control.EnableFullDuplex()
+	defer r.Body.Close() // in full duplex, the server's own Close would race with its next read
+	var rest io.Reader = r.Body
+	if c, served := r.Context().Value(connKey{}).(*conn); served && u.gaveWay() {
+		w.Header().Set("Connection", "close")
+		rest = c // a body whose read was interrupted yields no more
+	}
+	refuse(w, err)
+	if u.control.Flush() == nil {
+		_ = u.control.SetReadDeadline(time.Now().Add(StallLimit))
+		_, _ = io.Copy(io.Discard, rest)
 	}
 }
 
@@ -103,17 +119,29 @@ func (p *uploads) admit(u *upload, size int64) bool {
 	return p.take(u, size, 0)
 }
 
-// await gives a new body its memory, in its turn. If it had to try again instead, others could be luckier every time.
-func (p *uploads) await(ctx context.Context, u *upload, size int64) bool {
+// await gives a body its memory, in its turn. If it had to try again instead, others could be luckier every time.
+// One that grows keeps what it has meanwhile. Those that wait keep at most maxCharge, which leaves room for any of them.
+func (p *uploads) await(u *upload, size int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if taken := p.takeInTurn(u, size, nil); taken || len(p.waiting) >= queuedUploads {
+	if u.cut {
+		return false
+	}
+	delete(p.arriving, u)
+	ahead, kept := 0, u.size
+	for _, other := range p.waiting {
+		if kept += other.body.size; other.body.ticket < u.ticket {
+			ahead++
+		}
+	}
+	w := &waiter{body: u, size: size}
+	if taken := p.takeInTurn(w); taken || ahead >= queuedUploads || kept > maxCharge {
 		return taken
 	}
-	ctx, cancel := context.WithTimeout(ctx, uploadWait)
+	ctx, cancel := context.WithTimeout(u.ctx, uploadWait)
 	defer cancel()
-	w := &waiter{size: size, look: make(chan struct{}, 1)}
-	p.waiting = append(p.waiting, w)
+	w.look = make(chan struct{}, 1)
+	p.waiting = slices.Insert(p.waiting, ahead, w)
 	defer func() {
 		p.waiting = slices.DeleteFunc(p.waiting, func(other *waiter) bool { return other == w })
 		p.wake()
@@ -125,22 +153,20 @@ func (p *uploads) await(ctx context.Context, u *upload, size int64) bool {
 		case <-time.After(uploadTurn / 4): // a slow one may have had its turn
 		case <-ctx.Done():
 		}
-		if p.mu.Lock(); p.takeInTurn(u, size, w) {
+		if p.mu.Lock(); p.takeInTurn(w) {
 			return true
 		}
 	}
 	return false
 }
 
-// takeInTurn is take for a body with a place w in the queue, or none.
-func (p *uploads) takeInTurn(u *upload, size int64, w *waiter) bool {
-	if len(p.waiting) == 0 {
-		return p.take(u, size, 0)
-	}
-	first := p.waiting[0]
-	if first == w {
+// takeInTurn is take for a body that is in the queue, or would join it.
+func (p *uploads) takeInTurn(w *waiter) bool {
+	u, size := w.body, w.size
+	if len(p.waiting) == 0 || u.ticket <= p.waiting[0].body.ticket {
 		return p.take(u, size, w.passed)
 	}
+	first := p.waiting[0]
 	if 2*size > first.size/2-first.passed || !p.take(u, size, 0) {
 		return false
 	}
@@ -148,10 +174,10 @@ func (p *uploads) takeInTurn(u *upload, size int64, w *waiter) bool {
 	return true
 }
 
-// take gives a body at most half of the free memory, so that large ones never shut out small ones. ignored bytes count as free.
+// take gives a body at most half of the free memory, so that large ones never shut out small ones. Its own and ignored bytes count as free.
 func (p *uploads) take(u *upload, size, ignored int64) bool {
 	now := time.Now()
-	fits := func() bool { return 2*size <= uploadMemory-p.taken+ignored }
+	fits := func() bool { return 2*size <= uploadMemory-p.taken+u.size+ignored }
 	for slow, began := range p.arriving {
 		if !fits() && now.Sub(began) > uploadTurn {
 			slow.cut = true
@@ -162,6 +188,7 @@ func (p *uploads) take(u *upload, size, ignored int64) bool {
 	if !fits() {
 		return false
 	}
+	p.release(u)
 	u.size, p.taken, p.arriving[u] = size, p.taken+size, now
 	return true
 }
@@ -178,12 +205,9 @@ func (p *uploads) wake() {
 // grow doubles the charge of a body that has outgrown it, and reports whether there was room.
 func (p *uploads) grow(u *upload) bool {
 	p.mu.Lock()
-	size, fits := min(2*u.read, maxCharge), u.read <= u.size || u.size == maxCharge || u.cut
-	if !fits {
-		p.release(u)
-	}
+	size, fits := min(2*u.read, maxCharge), u.read <= u.size || u.size == maxCharge
 	p.mu.Unlock()
-	return fits || p.admit(u, size)
+	return fits || p.await(u, size)
 }
 
 // charge has a request whose body has been read count for what decoding it will take. It fails if there is no room.
@@ -207,7 +231,7 @@ func (p *uploads) release(u *upload) {
 }
 
 func (u *upload) Read(b []byte) (int, error) {
-	if u.begun = true; !u.await(time.Now().Add(StallLimit)) {
+	if !u.await(time.Now().Add(StallLimit)) {
 		return 0, errNoRoom
 	}
 	n, err := u.Reader.Read(b)
@@ -216,10 +240,13 @@ func (u *upload) Read(b []byte) (int, error) {
 	case err == nil && u.grows && !u.pool.grow(u):
 		err = errNoRoom
 	case err == io.EOF:
+		u.ended = true
 		u.arrived()
 		u.await(time.Time{}) // the server goes on reading, to notice a client that leaves
 	case err != nil && u.gaveWay():
 		err = errNoRoom
+	case err != nil:
+		u.ended = true
 	}
 	return n, err
 }

@@ -1,9 +1,14 @@
 package httpapi_test
 
 import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,4 +59,71 @@ func TestUploadsThatPassAWaitingOneShutOutNoVote(t *testing.T) {
 			}
 		})
 	}
+}
+
+// inChunks returns a publish whose body has no declared length.
+func inChunks(query string, size int) string {
+	return fmt.Sprintf("POST /v1/blocks?%s HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", query, size, nodetest.Random(size))
+}
+
+func TestAnUploadInChunksWaitsForRoomAsOthersDo(t *testing.T) {
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		first, second := begin(post(larkcast.MaxBlockSize)), begin(post(larkcast.MaxBlockSize))
+		time.Sleep(time.Millisecond)
+		time.AfterFunc(time.Second, func() { _ = errors.Join(first.Close(), second.Close()) })
+		answerOn(t, begin(inChunks("", 20<<20)), http.StatusOK)
+	})
+}
+
+// Each holds memory while it waits for more, so they could wait for each other.
+func TestUploadsInChunksDoNotHoldEachOtherUp(t *testing.T) {
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		text, began := inChunks("seq=1", 17<<20), time.Now()
+		var clients sync.WaitGroup
+		var taken atomic.Int32
+		for range 5 {
+			clients.Go(func() {
+				c := begin(text[:8<<20])
+				time.Sleep(100 * time.Millisecond)
+				if _, _ = io.WriteString(c, text[8<<20:]); statusOn(t, c) == http.StatusOK {
+					taken.Add(1)
+				}
+			})
+		}
+		if clients.Wait(); taken.Load() < 2 || time.Since(began) > time.Second {
+			t.Errorf("%d were taken, after %v", taken.Load(), time.Since(began))
+		}
+	})
+}
+
+// Python's clients do so, and get a broken pipe if the node has closed the connection.
+func TestAClientThatSendsAllBeforeItReadsGetsItsRefusal(t *testing.T) {
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		finish := func(c net.Conn, rest string, status int) {
+			t.Helper()
+			_, err := io.WriteString(c, rest)
+			must(t, err)
+			answerOn(t, c, status)
+		}
+		const size = larkcast.MaxBlockSize
+		body := strings.Repeat("x", size)
+		finish(begin(post(size+1)), body+"x", http.StatusRequestEntityTooLarge)
+		finish(begin(""), request("POST /v1/votes", body), http.StatusRequestEntityTooLarge)
+		finish(begin(""), inChunks("", size+8<<20), http.StatusRequestEntityTooLarge)
+		finish(begin(""), inChunks("stream=true", size+8<<20), http.StatusRequestEntityTooLarge)
+		finish(begin(""), request("POST /v1/events/blocks", body), http.StatusBadRequest)
+
+		// These two are slow, and give way to two more.
+		chunks := inChunks("", size)
+		plain, chunked := begin(post(size)+"x"), begin(chunks[:20<<20])
+		time.Sleep(3 * time.Second)
+		begin(post(size))
+		begin(post(size))
+		time.Sleep(time.Millisecond)
+		finish(plain, body[1:], http.StatusTooManyRequests)
+		finish(chunked, chunks[20<<20:], http.StatusTooManyRequests)
+	})
 }

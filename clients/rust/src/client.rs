@@ -3,6 +3,7 @@
 use std::{fmt, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{ClientBuilder, Method, RequestBuilder, Response, Url, header};
 use serde::{Deserialize, de::DeserializeOwned};
 
@@ -123,7 +124,10 @@ impl Client {
     /// The URL of some path segments below `/v1`, each of which is escaped.
     pub(crate) fn url(&self, path: &[&str]) -> Url {
         let mut url = Url::clone(&self.origin);
-        url.path_segments_mut().expect("an HTTP URL has a path").push("v1").extend(path);
+        // `Url` would drop tabs and line ends from a segment, which then names something else.
+        let segments: Vec<_> =
+            path.iter().map(|part| utf8_percent_encode(part, NON_ALPHANUMERIC).to_string()).collect();
+        url.set_path(&format!("/v1/{}", segments.join("/")));
         url
     }
 

@@ -452,6 +452,7 @@ async fn a_topic_is_read_through_a_restart_until_it_is_left() {
     assert_eq!(reader.client.messages("txs").await.unwrap_err().code(), Some(Code::NotFound));
     assert_eq!(poster.client.post("txs", "early").await.unwrap_err().code(), Some(Code::NoSubscriber));
 
+    assert_eq!(poster.client.subscribe("txs\n").await.unwrap_err().code(), Some(Code::Invalid));
     poster.client.subscribe("txs").await.unwrap();
     reader.client.subscribe("txs").await.unwrap();
     let mut messages = reader.client.messages("txs").await.unwrap();

@@ -56,6 +56,11 @@ func (c *Client) PublishDraft(ctx context.Context, d larkcast.Draft, wait time.D
 	}
 	deadline := time.Now().Add(wait)
 	id, err := c.tryPublish(ctx, d, wait)
+	return c.insist(ctx, d, deadline, id, err)
+}
+
+// insist is retry, but first asks a busy node again until the deadline.
+func (c *Client) insist(ctx context.Context, d larkcast.Draft, deadline time.Time, id httpapi.Published, err error) (httpapi.Published, error) {
 	for pause := busyFor(err); pause > 0 && pause < time.Until(deadline); pause = busyFor(err) {
 		select {
 		case <-time.After(pause):

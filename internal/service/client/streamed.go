@@ -19,8 +19,8 @@ import (
 const stallPatience = httpapi.StallLimit * 3 / 4
 
 // PublishStream is PublishDraft for a block that is sent while source yields it, in place of d.Body. The end of source
-// seals it, and wait counts from then. An error from source abandons it. If the node refuses the block sooner,
-// the call returns while a Read of source may still be waiting.
+// seals it, and wait counts from then. An error from source abandons it. A busy node is sent it again, whole.
+// If the node refuses the block sooner for another cause, the call returns while a Read of source may still be waiting.
 func (c *Client) PublishStream(ctx context.Context, d larkcast.Draft, source io.Reader, wait time.Duration) (httpapi.Published, error) {
 	d.RequestID = cmp.Or(d.RequestID, rand.Text())
 	query := queryOf(d, wait)
@@ -58,7 +58,7 @@ func (c *Client) PublishStream(ctx context.Context, d larkcast.Draft, source io.
 	select {
 	case <-ended:
 	default:
-		if errors.Is(err, ErrNoNode) || !interrupted(err, time.Time{}) {
+		if errors.Is(err, ErrNoNode) || !interrupted(err, time.Time{}) && !errors.Is(err, larkcast.ErrBusy) {
 			return c.retry(ctx, d, time.Time{}, id, err) // which sends nothing more
 		}
 	}
@@ -71,7 +71,7 @@ func (c *Client) PublishStream(ctx context.Context, d larkcast.Draft, source io.
 		return id, broken
 	}
 	d.Body = body
-	return c.retry(ctx, d, deadline, id, err)
+	return c.insist(ctx, d, deadline, id, err)
 }
 
 // relay returns all of source, which a retry needs, and passes it on as it comes.

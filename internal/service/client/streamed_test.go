@@ -73,6 +73,34 @@ func TestARefusalDoesNotWaitForTheSource(t *testing.T) {
 	})
 }
 
+func TestAStreamedBlockThatMeetsABusyNodeIsSentAgain(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		net, ctx := nodetest.New(t, 1), nodetest.Context(t)
+		net.Network.Limits.BlocksPerSecond = 0.25
+		net.Write()
+		m := net.StartAll()[0]
+		m.Serve()
+		publish := func(seq uint64) {
+			t.Helper()
+			source := io.MultiReader(strings.NewReader("one"), pause(func() { time.Sleep(time.Second) }), strings.NewReader("two"))
+			id, err := clientOf(t, m).PublishStream(ctx, larkcast.Draft{}, source, time.Minute)
+			nodetest.Must(t, err)
+			if b, err := m.Fetch(id.BlockID); err != nil || id.Seq != seq || string(b.Body) != "onetwo" {
+				t.Errorf("block %d is %q: %v", id.Seq, b.Body, err)
+			}
+		}
+		m.MustPublish([]byte("the whole burst"))
+		publish(2) // is refused at its seal
+		for {
+			if _, err := m.Begin(ctx, larkcast.Draft{}); err != nil {
+				break
+			}
+		}
+		publish(3) // and this at its beginning
+	})
+}
+
 // impatientNode confirms a whole block, with its size for a number. A streamed one it refuses for a stall, or leaves unread.
 type impatientNode struct{ frozen bool }
 

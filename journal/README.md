@@ -304,7 +304,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `one-deadline-always` | `3d95c15d` | [one-deadline](one-deadline.md) |
 | `repair-weighs-as-live` | `e216ae8` | [spare-stripes](spare-stripes.md) |
 | `fetch-fastest-first` | `da67d8e` | [catch-up](catch-up.md) |
-| `loud-voter-figures` | `ad5bfa0e` | [performance](../docs/performance.md#a-loud-voter) |
+| `loud-voter-figures` | `ad5bfa0e` | [earlier-figures](earlier-figures.md#one-loud-voter) |
 | `small-blocks-in-runs` | `fcc83d8` | [small-block-push](small-block-push.md) |
 | `small-blocks-without-redirects` | `eeb6b44` | [small-block-push](small-block-push.md) |
 | `publish-window` | `85f1bec` | [publish-window](publish-window.md) |

@@ -51,7 +51,7 @@ The last step is for the calm network. At 500 nodes with votes, one seed had an 
 
 ## On fresh seeds
 
-[The figures at 500 nodes](../docs/performance.md#faults-at-peak) meet the aim of 0.75 for the fast chain's worst block. The old build was not run on those seeds. They miss two aims:
+[The figures at 500 nodes](earlier-figures.md#faults-at-peak) meet the aim of 0.75 for the fast chain's worst block. The old build was not run on those seeds. They miss two aims:
 
 - **`hostile-third` gained nothing there.** Its p95 was 0.89, 0.82 and 0.70 before and is 0.87, 0.88 and 0.70, against an aim of 0.80. Its first block went from 1.23, 1.18 and 0.97 to 1.18, 1.15 and 0.96.
   That is one block in 15, so the p95 is the time of its first quarter, which an earlier pull does not help. The last row but one had 0.67, 0.71 and 0.76 on the seeds 9201 to 9203.

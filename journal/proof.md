@@ -6,7 +6,7 @@ Such machines differ more than builds do, so `92772d5` runs on the same ones. Th
 
 ## The answer
 
-One sitting at `ad5bfa0e`, for 310 core-hours. The figures are in [performance](../docs/performance.md#real-on-many-machines).
+One sitting at `ad5bfa0e`, for 310 core-hours. The figures are in [earlier-figures](earlier-figures.md#real-on-many-machines).
 
 | run | target | reached |
 | --- | --- | --- |

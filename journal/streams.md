@@ -7,7 +7,7 @@ quic-go inside the sessions, and showed two things still missing. It slowed read
 went from 31 to 70 ms at p95, and blocks from 360 to as much as 637. And 256 callers could take 1 GiB.
 
 All figures here are real, from `go run ./bench/streams` with ten processes on two cores of a shared machine, unless they say otherwise.
-Those of the trial are its own. [Performance](../docs/performance.md#streams-between-peers) has the final ones.
+Those of the trial are its own. [The earlier figures](earlier-figures.md#streams-one-topic-and-cometbft) have the final ones.
 
 ## Where QUIC goes
 

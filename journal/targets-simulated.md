@@ -1,8 +1,8 @@
-# The simulated targets, on the final code
+# The simulated targets at `ad5bfa0e`
 
 Each change was measured by itself, mostly on a few hundred nodes, and often without votes. This page measures them together at `ad5bfa0e`, on seeds from 9101, which nothing was tuned on.
 A cell lists one figure for each seed, and a target holds only if the worst meets it. A row with one seed is weaker evidence.
-Runs have 2,000 nodes unless the row says otherwise. [Performance](../docs/performance.md#simulated) has the commands. Times are in seconds.
+Runs have 2,000 nodes unless the row says otherwise. [Earlier figures](earlier-figures.md#the-main-scenarios) has the commands. Times are in seconds.
 
 ## Missed
 

@@ -88,7 +88,7 @@ Two findings were not traced:
 Another machine, three rounds. Its default verifier was no faster than `avx2`, so it probably lacked AVX-512. To save time, some benchmarks ran side by side on separate cores:
 the three rates of `bench/cpu.py` with the simulation; the interfaces with the other Go benchmarks; and `bench/streams` with CometBFT. `bench/topics` ran alone.
 The host kept back 58, 73 and 184 core seconds during the 205 s in which `ad5bfa0e` ran the first, the third and the last of those, and none during `92772d5`'s runs. When it did so is not known.
-[The performance page](../docs/performance.md#the-cost-of-a-node) has each round of the node's cost, streams, topics and CometBFT.
+[The earlier figures](earlier-figures.md#a-node-and-its-verifier) have each round of the node's cost, streams, topics and CometBFT.
 
 **A node takes more CPU than at `92772d5`:** 14 to 29% with no votes, 12 to 18% with 500 a second, and 7 to 19% with 5,000. The cause was not traced.
 **So does the simulator:** `larklab sim scenarios/larkspur.toml --nodes 200 --seed 9401` on 24 cores took 62, 65 and 64 s of CPU, against 48, 49 and 44.

@@ -21,8 +21,8 @@ func check(r *record) *verdict {
 		v.counts[string(f.Kind)]++
 	}
 	for _, rules := range []func(*record){
-		v.answers, v.copies, v.retries, v.headStarts, v.streams, v.completeness, v.timeliness, v.lives, v.readiness, v.recovery, v.transports, v.votes,
-		v.windows, v.judges, v.refusals, v.guards, v.messages, v.subscriptions, v.services,
+		v.answers, v.copies, v.retries, v.headStarts, v.streams, v.completeness, v.timeliness, v.catchUps, v.lives, v.readiness, v.starts, v.recovery,
+		v.transports, v.votes, v.windows, v.judges, v.refusals, v.guards, v.messages, v.subscriptions, v.services,
 	} {
 		rules(r)
 	}

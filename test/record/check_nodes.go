@@ -8,8 +8,14 @@ import (
 // longPause is clearly over the 3 s after which a node has to get ready again.
 const longPause = 4 * time.Second
 
-// lives checks that no node crashed, or forgot a block on a disk that it kept.
+// lives checks that no node crashed, logged a bug, gave the validator away, or forgot a block on a disk that it kept.
 func (v *verdict) lives(r *record) {
+	for _, line := range r.Errors {
+		v.breach("logged_error", "%s", line)
+	}
+	if r.Strays > 0 {
+		v.breach("validator_exposed", "%d packets passed between the validator and nodes other than its sentries", r.Strays)
+	}
 	for _, l := range r.Lives {
 		if l.Crash != "" {
 			v.breach("crash", "node %d at %v: %s", l.Node, l.To, l.Crash)
@@ -75,6 +81,40 @@ func (v *verdict) readiness(r *record) {
 				}
 				if s.Heads[key] < owed {
 					v.breach("ready_early", "node %d, back at %v, was ready at %v with key %d at %d, where node %d had %d", node, began, s.To, key, s.Heads[key], peer, owed)
+				}
+			}
+		}
+	}
+}
+
+// starts checks that a node denied no block, made none and took no vote before it was first ready.
+func (v *verdict) starts(r *record) {
+	for _, l := range r.Lives {
+		unready := l.From // until when it surely had not been ready
+		for _, s := range r.Sights {
+			if s.Node != l.Node || s.From < l.From || s.To > l.To {
+				continue
+			}
+			if s.Ready {
+				break
+			}
+			if unready = s.From; s.Denied {
+				v.breach("denied_unready", "node %d, started at %v, said by %v that it lacks a block", l.Node, l.From, s.From)
+			}
+		}
+		starting := func(node int, from, to moment) bool { return node == l.Node && from > l.From && to < unready }
+		for _, c := range r.Casts {
+			if starting(c.Node, c.From, c.To) {
+				if v.counts["casts before readiness"]++; c.Accepted > 0 {
+					v.breach("signed_unready", "node %d, started at %v, took vote %d at %v", l.Node, l.From, c.First, c.To)
+				}
+			}
+		}
+		for _, j := range r.Jobs {
+			// Only the first try of new bytes surely names no earlier block.
+			if len(j.Tries) > 0 && !j.Reused && starting(j.Tries[0].Node, j.Tries[0].From, j.Tries[0].To) {
+				if v.counts["publishes before readiness"]++; j.Tries[0].Named.Seq > 0 {
+					v.breach("signed_unready", "node %d, started at %v, made %v at %v", l.Node, l.From, j.Tries[0].Named, j.Tries[0].To)
 				}
 			}
 		}

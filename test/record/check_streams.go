@@ -125,9 +125,29 @@ func (v *verdict) order(r *record, a *reader) {
 	}
 }
 
-// completeness checks that every reader ended with every confirmed block, and every version that a node's last stream had.
+// completeness checks that every reader ended with every confirmed block, every version that a node's last stream had,
+// and every one that a node has streamed or called pending, and whose disk it has kept.
 func (v *verdict) completeness(r *record) {
 	owed := map[block]string{}
+	saved := func(b block, node int, since moment) {
+		if !r.suffered(node, diskLost, since, forever) {
+			owed[b] = "saved_missed"
+		}
+	}
+	for _, j := range r.Jobs {
+		for _, t := range j.Tries {
+			if t.Code == "pending" {
+				saved(t.Named, t.Node, t.From)
+			}
+		}
+	}
+	for _, a := range r.Reads {
+		for _, e := range a.Events {
+			if a.Kind == witness && (e.Name == "block" || e.Name == "sibling") {
+				saved(e.block, e.Node, a.Events[0].At)
+			}
+		}
+	}
 	for _, a := range r.Reads {
 		if a.Kind == witness && a.Stayed {
 			for b := range a.taken() {
@@ -163,26 +183,61 @@ func path(from, to int) []int {
 	return nodes
 }
 
-// timeliness checks that a node streamed each confirmed block within 10 s, if it was in touch with the producer.
-func (v *verdict) timeliness(r *record) {
-	confirmed := r.confirmations()
+// witnesses yields the streams from block 1 of today's release, each with its process.
+func (r *record) witnesses(yield func(*reader, *life) bool) {
 	for _, a := range r.Reads {
 		if a.Kind != witness || len(a.Events) == 0 {
 			continue
 		}
-		taken, opened := a.taken(), a.Events[0]
+		opened := a.Events[0]
 		i := slices.IndexFunc(r.Lives, func(l *life) bool { return l.Node == opened.Node && l.From <= opened.At && opened.At <= l.To })
-		if i < 0 || r.Lives[i].Old {
-			continue
+		if i >= 0 && !r.Lives[i].Old && !yield(a, r.Lives[i]) {
+			return
 		}
+	}
+}
+
+// timeliness checks that a node streamed each confirmed block within 10 s, if it was in touch with the producer.
+func (v *verdict) timeliness(r *record) {
+	confirmed := r.confirmations()
+	for a, l := range r.witnesses {
+		taken := a.taken()
 		for _, c := range confirmed {
-			if opened.Node == picky && r.ruled(picky, reject, c.Named.String(), forever) {
+			if l.Node == picky && r.ruled(picky, reject, c.Named.String(), forever) {
 				continue
 			}
-			if due := c.To + reach; opened.At < c.To && due < r.Lives[i].To && r.together(c.To, due, path(c.Node, opened.Node)...) {
+			if due := c.To + reach; a.Events[0].At < c.To && due < l.To && r.together(c.To, due, path(c.Node, l.Node)...) {
 				v.counts["timed"]++
 				if at, ok := taken[c.Named]; at > due || !ok && !a.Stayed {
-					v.breach("late", "node %d streamed %v at %v (0s: never), which node %d confirmed at %v", opened.Node, c.Named, at, c.Node, c.To)
+					v.breach("late", "node %d streamed %v at %v (0s: never), which node %d confirmed at %v", l.Node, c.Named, at, c.Node, c.To)
+				}
+			}
+		}
+	}
+}
+
+// catchUps checks that within 10 s of a fault's end a node streamed what the first bootstrap node had streamed by then, if they stayed in touch.
+func (v *verdict) catchUps(r *record) {
+	holder, held := bootstraps[0], map[block]moment{}
+	for _, a := range r.Reads {
+		for _, e := range a.Events {
+			if first, known := held[e.block]; e.delivers() && e.Node == holder && (!known || e.At < first) {
+				held[e.block] = e.At
+			}
+		}
+	}
+	for a, l := range r.witnesses {
+		taken := a.taken()
+		for _, f := range r.Faults {
+			back, due := f.To+1, f.To+reach
+			if !slices.Contains(f.Nodes, l.Node) || back < l.From || due > l.To || !r.together(back, due, path(holder, l.Node)...) {
+				continue
+			}
+			v.counts["catch-ups"]++
+			for b, since := range held {
+				at, ok := taken[b]
+				if since < back && (!ok || at > due) && (l.Node != picky || !r.ruled(picky, reject, b.String(), forever)) {
+					v.breach("late_catch_up", "node %d, back at %v, streamed %v at %v (0s: never), which node %d had at %v", l.Node, back, b, at, holder, since)
 				}
 			}
 		}

@@ -86,6 +86,24 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"confirmed_missed", func(r *record) { r.Reads[0].Events = r.Reads[0].Events[:6] }},
 		{"version_missed", func(r *record) { r.Jobs[5].Tries[0].Status, r.Reads[2].Events = 504, r.Reads[2].Events[:6] }},
 		{"late", func(r *record) { r.Reads[1].Events[6].At = 16 * second }},
+		{"saved_missed", func(r *record) {
+			r.Jobs[5].Tries[0].Status, r.Jobs[5].Tries[0].Code = 504, "pending"
+			for _, a := range r.Reads {
+				a.Events = a.Events[:6]
+			}
+		}},
+		{"saved_missed", func(r *record) {
+			r.Jobs[5].Tries[0].Status, r.Reads[1].Stayed, r.Reads[0].Events = 0, false, r.Reads[0].Events[:6]
+		}},
+		{"late_catch_up", func(r *record) {
+			r.Faults = append(r.Faults, &fault{cut, []int{1}, 0, 0, 7 * second, 7 * second})
+			r.Reads[0].Events[6].Node, r.Reads[1].Events[6].At = 0, 18*second
+		}},
+		{"logged_error", func(r *record) { r.Errors = []string{"WARNING: DATA RACE"} }},
+		{"validator_exposed", func(r *record) { r.Strays = 1 }},
+		{"denied_unready", func(r *record) { r.Sights[2].Ready, r.Sights[2].Denied = false, true }},
+		{"signed_unready", func(r *record) { r.Sights[2*5].Ready = false }},
+		{"signed_unready", func(r *record) { r.Casts[0].Node, r.Sights[2*4].Ready = 4, false }},
 		{"crash", func(r *record) { r.Lives[4].Crash = "exit status 2" }},
 		{"forgot", func(r *record) { r.Sights[3].Heads[0]-- }},
 		{"ready_alone", func(r *record) { cutOff(r, 0) }},
@@ -132,6 +150,20 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 			}
 		}},
 	})
+}
+
+func TestLinesThatTellOfABug(t *testing.T) {
+	for line, want := range map[string]bool{
+		`WARNING: DATA RACE`:                                                               true,
+		`level=WARN msg="http: panic serving @: nil map"`:                                  true,
+		`level=ERROR msg="the event loop has stalled"`:                                     true,
+		`level=ERROR msg="a block of this node is lost, so no later one can be confirmed"`: false,
+		`level=WARN msg="late block"`:                                                      false,
+	} {
+		if tellsOfABug(line) != want {
+			t.Errorf("%s: want %t", line, want)
+		}
+	}
 }
 
 // doctoring is a change to a sound record that breaks a rule.

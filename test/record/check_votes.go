@@ -36,6 +36,7 @@ func (v *verdict) votes(r *record) {
 				owed += count(isOwed && wanted)
 				lost += count(isOwed && wanted && missing)
 				v.counts["votes owed, to readers of groups"] += count(isOwed && wanted && l.Groups != nil)
+				v.counts["votes owed, large"] += count(isOwed && wanted && c.From > r.Current && serial%largeEvery == 0)
 				v.counts["votes owed, urgent"] += count(isOwed && wanted && c.Urgent)
 				known += count(missing && c.From > l.Listening+voteSlot && survivors(heard[serial]) >= 3)
 			}

@@ -64,6 +64,7 @@ func (w *world) build() {
 		}
 		w.nodes[i] = n
 	}
+	countStrays()
 	if *oldFlag == "" {
 		w.raiseFirewalls()
 	}
@@ -112,6 +113,21 @@ func (w *world) raiseFirewalls() {
 		system(dropping("table ip firewalls", datagramsOf(withoutUDP)), "nft", "-f", "-")
 		w.edit(func(r *record) { r.WithoutUDP = withoutUDP })
 	}
+}
+
+// countStrays counts the packets that show the validator's address to a node other than its sentries, or that such a node sends there.
+func countStrays() {
+	known := strings.Join(each(append([]int{validator}, sentries...), address), ",")
+	system(fmt.Sprintf(`table ip hidden { counter strays {}; chain output { type filter hook output priority 0;
+		ip saddr %s ip daddr != { %s } counter name strays; ip daddr %[1]s ip saddr != { %[2]s } counter name strays; }; }`,
+		address(validator), known), "nft", "-f", "-")
+}
+
+func strays() (packets int) {
+	_, text, _ := strings.Cut(system("", "nft", "list", "counter", "ip", "hidden", "strays"), "packets")
+	_, err := fmt.Sscan(text, &packets)
+	must(err)
+	return packets
 }
 
 func each(nodes []int, text func(int) string) (texts []string) {

@@ -94,10 +94,36 @@ func (n *node) start() {
 
 func (n *node) status() answer { return n.call(recovery, http.MethodGet, "/v1/status", nil) }
 
+// denies reports whether the node says that it lacks a block. Nobody has that block, so asking starts no fetch.
+func (n *node) denies() bool {
+	status := n.call(recovery, http.MethodGet, "/v1/blocks/"+n.w.keys[0]+"/1000000", nil).status
+	return status == http.StatusNotFound || status == http.StatusGone
+}
+
+// errors returns the lines of the node's log that tell of a bug.
+func (n *node) errors() (lines []string) {
+	text, err := os.ReadFile(n.dir + ".log")
+	must(err)
+	for line := range strings.Lines(string(text)) {
+		if tellsOfABug(line) {
+			lines = append(lines, fmt.Sprintf("node %d: %.300s", n.index, strings.TrimSpace(line)))
+		}
+	}
+	return lines
+}
+
+// tellsOfABug is true of a panic, even a recovered one, of a race, and of any error but the one that a lost disk explains.
+func tellsOfABug(line string) bool {
+	return strings.Contains(line, "panic") || strings.Contains(line, "DATA RACE") ||
+		strings.Contains(line, "level=ERROR") && !strings.Contains(line, "a block of this node is lost")
+}
+
 // watch records the status ten times a second.
 func (n *node) watch(alive context.Context, l *life) {
+	starting := true
 	for more := true; more; more = pause(alive, 100*time.Millisecond) {
-		s := sight{Node: n.index, From: n.w.now()}
+		s := sight{Node: n.index, Denied: starting && n.denies()}
+		s.From = n.w.now()
 		got := n.status()
 		if got.status != http.StatusOK {
 			continue
@@ -106,7 +132,7 @@ func (n *node) watch(alive context.Context, l *life) {
 		for _, head := range got.Heads {
 			s.Heads[slices.Index(n.w.keys[:], head.Producer)] = head.Seq
 		}
-		s.TCP = got.Transport == "tcp"
+		s.TCP, starting = got.Transport == "tcp", starting && !got.Ready
 		for _, topic := range got.Topics {
 			if topic.Subscribed && slices.Contains(subnets, topic.Name) {
 				s.Subnets = append(s.Subnets, topic.Name)

@@ -23,10 +23,12 @@ type record struct {
 	Reads  []*reader
 	Casts  []cast
 
-	Current    moment // since when every node has had the network file with today's settings
-	Trusted    []int  // the nodes that this file lists as such
-	WithoutUDP []int  // the nodes that end behind a firewall
-	Abandoned  []try  // streams that broke off on purpose
+	Current    moment   // since when every node has had the network file with today's settings
+	Trusted    []int    // the nodes that this file lists as such
+	WithoutUDP []int    // the nodes that end behind a firewall
+	Abandoned  []try    // streams that broke off on purpose
+	Errors     []string // the lines of the nodes' logs that tell of a bug
+	Strays     int      // packets between the validator and nodes other than its sentries
 
 	applications
 }
@@ -75,6 +77,7 @@ type sight struct {
 	Heads    [keyCount]uint64
 	Up, Down float64  // the node's idea of its link, in Mbit/s, for tracing a breach
 	Notes    []string `json:",omitempty"`
+	Denied   bool     `json:",omitempty"` // just before, it answered 404 or 410 for a block
 	TCP      bool     `json:",omitempty"` // is its transport
 	Subnets  []string `json:",omitempty"` // that it subscribes to
 }

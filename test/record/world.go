@@ -163,5 +163,9 @@ func play(dir string, seed uint64) []byte {
 		return len(v.breaches) == 0
 	})
 	w.mu.Lock() // for good: the record is final
+	for _, n := range w.nodes {
+		w.rec.Errors = append(w.rec.Errors, n.errors()...)
+	}
+	w.rec.Strays = strays()
 	return encode(&w.rec)
 }

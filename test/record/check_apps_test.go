@@ -71,8 +71,7 @@ func TestDoctoredRecordsOfApplicationsAreCaught(t *testing.T) {
 		{"answer_wrong", func(r *record) { r.Requests[0].Peer = validator }},
 		{"answer_wrong", func(r *record) { r.Requests[1].Status = 200 }},
 		{"answer_wrong", func(r *record) { r.Requests[2].Got = digest(nil) }},
-		{"answer_wrong", func(r *record) { r.Lives[4].Old = true }},
-		{"answer_wrong", func(r *record) { r.Requests[0].Peer, r.Lives[7].Old, r.Lives[8].Old = 7, true, true }},
+		{"answer_wrong", func(r *record) { r.Requests[0].Peer = 2 }}, // which has no such service
 		{"request_wrong", func(r *record) { r.Served[0].Got = "c" }},
 		{"request_wrong", func(r *record) { r.Served[0].Node++ }},
 		{"request_wrong", func(r *record) { r.Served[0].Callers = []int{2} }},

@@ -17,7 +17,7 @@ func (v *verdict) headStarts(r *record) {
 		}
 	}
 	for _, c := range r.confirmations() {
-		if c.job.Form != plain && !r.old(c.Node, c.From, c.To) {
+		if c.job.Form != plain {
 			v.counts["confirmed, "+string(c.job.Form)]++
 		}
 	}

@@ -35,7 +35,7 @@ func (v *verdict) outcome(r *record, q request) {
 	want := map[manner]string{declined: "peer_busy", failed: "aborted", halved: "aborted"}[q.Manner]
 	if q.Peer == validator && !slices.Contains(sentries, q.Node) {
 		want = "unreachable"
-	} else if !slices.Contains(providers, q.Peer) || r.keyOld(q.Peer, q.To) {
+	} else if !slices.Contains(providers, q.Peer) {
 		want = "no_service"
 	}
 	v.counts["requests"]++
@@ -52,14 +52,6 @@ func (v *verdict) outcome(r *record, q request) {
 		}
 		v.breach("request_failed", "node %d got %d %s from node %d at %v, for an answer that is %s", q.Node, q.Status, q.Code, q.Peer, q.To, q.Manner)
 	}
-}
-
-// keyOld reports whether every node with a node's key ran the earlier release at a moment. Either twin may get a request.
-func (r *record) keyOld(node int, at moment) bool {
-	if anyTwin(node) {
-		return r.old(twins[0], at, at) && r.old(twins[1], at, at)
-	}
-	return r.old(node, at, at)
 }
 
 // streamed reports whether a node had handed a block to any reader before a moment.

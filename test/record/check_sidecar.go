@@ -32,7 +32,7 @@ func (v *verdict) judges(r *record) {
 	}
 	for _, l := range r.Lives {
 		for _, vote := range l.Votes {
-			if l.Old || !slices.Contains(judged, l.Node) || casters[vote.Serial] == l.Node {
+			if !slices.Contains(judged, l.Node) || casters[vote.Serial] == l.Node {
 				continue
 			}
 			if v.counts["judged votes"]++; !r.ruled(l.Node, accept, voteItem(vote.Serial), vote.At) {
@@ -42,13 +42,13 @@ func (v *verdict) judges(r *record) {
 	}
 }
 
-// judgedBlocks leaves out the blocks that a node published itself, or may have saved while it ran the earlier release.
+// judgedBlocks leaves out the blocks that a node published itself.
 func (v *verdict) judgedBlocks(r *record) {
 	exempt := map[string]map[int]bool{}
 	for _, j := range r.Jobs {
 		for _, t := range j.Tries {
 			for _, node := range judged {
-				if t.Node == node || r.old(node, t.From, forever) {
+				if t.Node == node {
 					put(exempt, j.Hash, node)
 				}
 			}

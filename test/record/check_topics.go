@@ -51,7 +51,7 @@ func (v *verdict) messages(r *record) {
 			}
 			heard[m.Serial] = m.At
 		}
-		if !l.Old && slices.Contains(subscribers, l.Node) {
+		if slices.Contains(subscribers, l.Node) {
 			v.spread(r, l, posts, heard)
 		}
 	}

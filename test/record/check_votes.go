@@ -32,7 +32,7 @@ func (v *verdict) votes(r *record) {
 					continue
 				}
 				missing := !slices.Contains(heard[serial], l)
-				wanted := l.Old || !slices.Contains(judged, l.Node) || !junkVote(c.BySigner, serial)
+				wanted := !slices.Contains(judged, l.Node) || !junkVote(c.BySigner, serial)
 				owed += count(isOwed && wanted)
 				lost += count(isOwed && wanted && missing)
 				v.counts["votes owed, to readers of groups"] += count(isOwed && wanted && l.Groups != nil)

@@ -45,7 +45,7 @@ func (p *publisher) prepare(at int, body []byte) draft {
 	if d.form = pick(p.rng, withSpans, streamed); d.form == withSpans {
 		d.spans = p.fillPools(body)
 	}
-	for p.rng.IntN(3) == 0 && !p.w.nodes[at].old.Load() {
+	for p.rng.IntN(3) == 0 {
 		similar := slices.Clone(body)
 		similar[p.rng.IntN(len(body))] += byte(p.rng.IntN(2))
 		p.abandon(at, similar)
@@ -73,7 +73,7 @@ func (p *publisher) fillPools(body []byte) (spans []byte) {
 	for _, n := range p.w.nodes {
 		share := pick(p.rng, 1, 1, 0.95, 0.9, 0.9, 0.5, 0)
 		given := slices.DeleteFunc(slices.Clone(public), func(transaction) bool { return p.rng.Float64() >= share })
-		if len(given) == 0 || poolSizes[n.index] == 0 || n.old.Load() {
+		if len(given) == 0 || poolSizes[n.index] == 0 {
 			continue
 		}
 		if p.rng.IntN(10) == 0 {
@@ -88,10 +88,10 @@ func (p *publisher) fillPools(body []byte) (spans []byte) {
 	return spans
 }
 
-// post sends a draft in its form, or plainly to the earlier release. A stream's time is added to the patience, unless the client gives up amid it.
+// post sends a draft in its form. A stream's time is added to the patience, unless the client gives up amid it.
 func (p *publisher) post(n *node, path string, d draft, patience time.Duration) answer {
 	switch {
-	case d.form == plain || n.old.Load():
+	case d.form == plain:
 		return n.call(patience, http.MethodPost, path, d.body)
 	case d.form == withSpans:
 		var text bytes.Buffer

@@ -20,7 +20,7 @@ import (
 
 var (
 	binaryFlag    = flag.String("larkcast", "", "the command to test")
-	oldFlag       = flag.String("old", "", "an earlier release's command, from which the network is upgraded node by node")
+	oldFlag       = flag.String("old", "", "the last release's command, from which the network is upgraded node by node")
 	firstFlag     = flag.Uint64("first", 1, "the first seed")
 	countFlag     = flag.Uint64("count", 1, "the number of seeds")
 	parallelFlag  = flag.Int("parallel", 3, "how many seeds run at once")

@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 )
 
@@ -51,16 +50,15 @@ func (w *world) build() {
 	for i := range nodeCount {
 		system("", "ip", "addr", "add", address(i)+"/32", "dev", "lo")
 		n := newNode(w, i)
-		n.old.Store(*oldFlag != "" && !slices.Contains(signers, i)) // Releases cannot call a signer.
+		n.old.Store(*oldFlag != "")
 		if i == twins[1] {
 			must(os.Mkdir(n.dir, 0o700))
 			system("", "cp", "-a", filepath.Join(w.nodes[twins[0]].dir, "node.key"), n.dir)
 		}
 		n.key = system("", n.binary(), "init", "--data", n.dir)
-		n.flags = []string{"--data", n.dir, "--network", w.networkFile(), "--listen", endpoint(i), "--no-port-mapping"}
-		n.newFlags = []string{"--pool-mb", fmt.Sprint(poolSizes[i])}
+		n.flags = []string{"--data", n.dir, "--network", w.networkFile(), "--listen", endpoint(i), "--no-port-mapping", "--pool-mb", fmt.Sprint(poolSizes[i])}
 		if *appsFlag {
-			n.newFlags = append(n.newFlags, n.serveApplication()...)
+			n.flags = append(n.flags, n.serveApplication()...)
 		}
 		w.nodes[i] = n
 	}
@@ -76,8 +74,7 @@ func (w *world) build() {
 	for _, i := range signers {
 		n := w.nodes[i]
 		system("", n.binary(), "create-guard", n.dir+".guards", w.keys[0])
-		n.flags = append(n.flags, "--signer", "unix:"+socket, "--signer-keys", w.keys[0], "--guards", n.dir+".guards")
-		n.newFlags = append(n.newFlags, "--sign-hints")
+		n.flags = append(n.flags, "--signer", "unix:"+socket, "--signer-keys", w.keys[0], "--guards", n.dir+".guards", "--sign-hints")
 	}
 	for _, i := range sentries {
 		w.nodes[i].flags = append(w.nodes[i].flags, "--private-peers", w.nodes[validator].key)

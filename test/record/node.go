@@ -22,7 +22,6 @@ type node struct {
 	index    int
 	dir, key string
 	flags    []string
-	newFlags []string // those that the earlier release lacks
 	http     *http.Client
 	old      atomic.Bool // it runs the earlier release
 
@@ -61,9 +60,6 @@ func (n *node) start() {
 	w.edit(func(r *record) { r.Lives = append(r.Lives, l) })
 	fmt.Fprintln(logFile, "== starting at", l.From)
 	cmd := exec.Command(n.binary(), append([]string{"node"}, n.flags...)...)
-	if !l.Old {
-		cmd.Args = append(cmd.Args, n.newFlags...)
-	}
 	cmd.Stderr = logFile
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // Or the kernel wakes a paused node when the shell ends.
 	must(cmd.Start())

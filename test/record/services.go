@@ -39,7 +39,7 @@ func (n *node) request(ctx context.Context, rng *rand.Rand) {
 		if n.index == validator {
 			peer = w.nodes[pick(rng, sentries...)]
 		}
-		if n.old.Load() || peer.key == n.key {
+		if peer.key == n.key {
 			continue
 		}
 		if rng.IntN(10) == 0 {

@@ -26,9 +26,6 @@ func junkMessage(serial int) bool { return serial%10 == 3 }
 // post sends up to four messages at a time, about twice a second. One post in eight repeats a recent one of any node.
 func (n *node) post(ctx context.Context, rng *rand.Rand) {
 	for pause(ctx, upTo(rng, time.Second)) {
-		if n.old.Load() {
-			continue
-		}
 		p := post{Topic: pick(rng, topics[0], pick(rng, topics...)), Count: 1 + rng.IntN(4)}
 		p.First = n.w.serials(p.Count)
 		n.w.edit(func(r *record) {

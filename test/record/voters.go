@@ -63,7 +63,7 @@ func junkVote(bySigner bool, serial int) bool { return bySigner && serial%5 == 0
 // vote casts batches of up to most votes, about ten times a second. One in four waits for a peer.
 func (n *node) vote(ctx context.Context, most int, rng *rand.Rand) {
 	for pause(ctx, upTo(rng, 200*time.Millisecond)) {
-		n.cast(cast{Count: 1 + rng.IntN(most), Wait: rng.IntN(4) == 0 && !n.old.Load()})
+		n.cast(cast{Count: 1 + rng.IntN(most), Wait: rng.IntN(4) == 0})
 	}
 }
 

@@ -36,7 +36,6 @@ FAR_SIDE = "10.44.4.2, 10.44.5.2, 10.44.6.2, 10.44.7.2"
 
 bodies: dict[Block, bytes] = {}
 counts: Counter[str] = Counter()
-failures: list[str] = []
 
 
 def run(*words: str) -> str:
@@ -46,7 +45,7 @@ def run(*words: str) -> str:
 def expect(what: str, holds: bool, detail: object) -> None:
     counts[what] += 1
     if not holds:
-        failures.append(f"{what}: {detail}")
+        sys.exit(f"{what}: {detail}. The folders are in {os.getcwd()}")
 
 
 def wait_until(what: str, done: Callable[[], bool]) -> None:
@@ -284,8 +283,6 @@ def main() -> None:
     check_alone(nodes, new)
     check_together(nodes, new)
     print(json.dumps(counts))
-    if failures:
-        sys.exit("\n".join([f"{len(failures)} failures, kept in {folder}", *failures]))
     shutil.rmtree(folder)
 
 

@@ -90,10 +90,10 @@ func (p *publisher) fillPools(body []byte) (spans []byte) {
 
 // post sends a draft in its form. A stream's time is added to the patience, unless the client gives up amid it.
 func (p *publisher) post(n *node, path string, d draft, patience time.Duration) answer {
-	switch {
-	case d.form == plain:
+	switch d.form {
+	case plain:
 		return n.call(patience, http.MethodPost, path, d.body)
-	case d.form == withSpans:
+	case withSpans:
 		var text bytes.Buffer
 		parts := multipart.NewWriter(&text)
 		must(parts.WriteField("spans", string(d.spans)))

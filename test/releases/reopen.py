@@ -62,7 +62,10 @@ def block_of(event: Event) -> Block:
 
 def position_of(event: Event) -> Event:
     """The first three releases gave no lineage. The changelog says what stands in for it."""
-    return {"lineage": "skip", **{name: event[name] for name in ("producer", "seq", "hash", "lineage") if name in event}}
+    return {
+        "lineage": "skip",
+        **{name: event[name] for name in ("producer", "seq", "hash", "lineage") if name in event},
+    }
 
 
 def delivers(event: Event) -> bool:

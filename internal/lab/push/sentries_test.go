@@ -22,17 +22,24 @@ func behindTightSentries(t *testing.T, count int, build time.Duration) (_ *fault
 	p := trial.Plan
 	p.Classes[0].QueueMs = 100
 	p.Classes[1].UpMbit, p.Classes[1].QueueMs = 15, 100
-	plain := p.Select(func(n *plan.Node) bool { return !n.Producer && !n.Bootstrap })
-	sentries, validators := plain[:count], plain[count:count+4]
-	for i := range p.Nodes {
-		n := &p.Nodes[i]
-		n.UpMbit, n.DownMbit, n.NAT, n.Region, n.Class = 0, 0, false, 0, 0
-		if slices.Contains(sentries, i) {
-			n.Class = 1
-		}
+	sentries, validators := hideBehindSentries(trial, count, 4)
+	for _, i := range sentries {
+		p.Nodes[i].Class = 1
 	}
 	for i := range p.Slots {
 		p.Slots[i].Build = build
+	}
+	return trial, validators
+}
+
+// hideBehindSentries gives every node the first class of link and one region, and puts some behind some others.
+func hideBehindSentries(trial *faults.Trial, count, hidden int) (sentries, validators []int) {
+	p := trial.Plan
+	plain := p.Select(func(n *plan.Node) bool { return !n.Producer && !n.Bootstrap })
+	sentries, validators = plain[:count], plain[count:count+hidden]
+	for i := range p.Nodes {
+		n := &p.Nodes[i]
+		n.UpMbit, n.DownMbit, n.NAT, n.Region, n.Class = 0, 0, false, 0, 0
 	}
 	trial.Options.Address = func(node int) netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 1, byte(node)}), 7400)
@@ -50,7 +57,7 @@ func behindTightSentries(t *testing.T, count int, build time.Duration) (_ *fault
 			}
 		}
 	}
-	return trial, validators
+	return sentries, validators
 }
 
 var builds = []time.Duration{0, 1500 * time.Millisecond, 2900 * time.Millisecond}
@@ -106,4 +113,17 @@ func savedUnderLoad(trial *faults.Trial, o *faults.Outcome, node int) (blocks in
 		}
 	}
 	return blocks
+}
+
+// Three producers offer 40 Mbit/s to nodes that all have 30 each way.
+func TestAValidatorKeepsUpWithItsSentriesInAnOverloadedNetwork(t *testing.T) {
+	t.Parallel()
+	trial := trial(t, 10, true, "warmup=3s", "duration=40s", "blocks.producers=3", "blocks.size=500000", "blocks.interval=100ms")
+	p := trial.Plan
+	p.Classes[0].UpMbit, p.Classes[0].DownMbit, p.Classes[0].QueueMs = 30, 30, 100
+	sentries, validators := hideBehindSentries(trial, 2, 1)
+	o := run(t, trial)
+	if has, want := savedUnderLoad(trial, o, validators[0]), savedUnderLoad(trial, o, sentries[0]); has < want*3/4 {
+		t.Errorf("the validator has %d blocks, and its sentry %d", has, want)
+	}
 }

@@ -65,6 +65,7 @@ type Server struct {
 	// queued is the bytes that were granted and have not left.
 	queued  [wire.Classes][tiers]int
 	waiting int // of those, the bytes for askers that can pass them on
+	private int // and those of repair for private peers
 	seeks   seeks
 	served  map[block.Ref]served
 	// granted is when the Pulls came whose repeats are ignored.
@@ -140,6 +141,7 @@ type grant struct {
 	class       wire.Class
 	tier        int
 	passesOn    bool // its asker can serve others
+	private     bool // it is repair for a private peer
 	charged     bool // to the budget
 	bytes, read int  // for the answer, and what its read from disk counts as
 }
@@ -197,7 +199,7 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 	}
 	g := &grant{to: from, account: account, pull: m, class: wire.CatchUp, tier: account.tier(), passesOn: canServe(from)}
 	if m.Live && young {
-		g.class = wire.Repair
+		g.class, g.private = wire.Repair, slices.Contains(s.Table.Private(), from)
 	}
 	switch {
 	case parts != nil:
@@ -248,7 +250,7 @@ func (s *Server) answerFromBody(h *block.Header, g *grant) {
 func (s *Server) allot(g *grant, a *account, h *block.Header, age time.Duration) env.Counter {
 	l, ref := h.Layout(), g.pull.Block
 	s.budget.advance = minCopies*float64(s.Arrived()) + s.budget.arrears()
-	room, limit := s.room(g.class, g.tier)
+	room, limit := s.room(g)
 	allowed, b := s.budget.allowance(a, g.class)-g.read, s.unspread(h, ref)
 	private, asked := slices.Contains(s.Table.Private(), g.to), fitting(l, g.pull.Parts, math.MaxInt)
 	dry := !private && allowed < max(partCost(l, g.pull.Parts[0]), min(asked, minQueue)) // refuse tiny grants: each costs a disk read
@@ -292,15 +294,18 @@ func (s *Server) allot(g *grant, a *account, h *block.Header, age time.Duration)
 }
 
 // room returns how many more bytes could leave in time, behind those of askers that have had no more, and how many could on an idle link.
-func (s *Server) room(class wire.Class, tier int) (room, limit int) {
+func (s *Server) room(g *grant) (room, limit int) {
 	wait, ahead := catchUpWait, 0
-	if class == wire.Repair {
+	if g.class == wire.Repair {
 		wait, ahead = repairWait, s.Uplink.Backlog(wire.Live)
 	}
 	limit = s.limit(wait)
+	if g.private {
+		return limit - s.private, limit
+	}
 	// A push that fills the uplink must not shut repair out: this node may be the asker's only source.
 	ahead = min(ahead, limit-minQueue)
-	for _, bytes := range s.queued[class][:tier+1] {
+	for _, bytes := range s.queued[g.class][:g.tier+1] {
 		ahead += bytes
 	}
 	return limit - ahead, limit
@@ -315,6 +320,9 @@ func (s *Server) limit(wait time.Duration) int {
 // count adds bytes to those of a grant that are queued.
 func (s *Server) count(g *grant, bytes int) {
 	s.queued[g.class][g.tier] += bytes
+	if g.private {
+		s.private += bytes
+	}
 	if g.passesOn {
 		s.waiting, g.account.waiting = s.waiting+bytes, g.account.waiting+bytes
 	}
@@ -355,7 +363,7 @@ func (s *Server) send(g *grant, messages []wire.Message, done func()) {
 		class = wire.Repair
 	}
 	if !s.Uplink.Queue(uplink.Run{
-		To: g.to, Class: class, Block: g.pull.Block, Rank: int64(g.tier), Messages: messages, Rare: g.rare,
+		To: g.to, Class: class, Block: g.pull.Block, Rank: int64(g.tier), Messages: messages, Rare: g.rare, Private: g.private,
 		Wanted: func() bool {
 			if s.Env.Now() > deadline {
 				s.refuse(g.to, g.pull, wire.Busy, "drop_pull_stale")

@@ -2,12 +2,16 @@
 package uplink
 
 import (
+	"math"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
+
+// Last is the rank of Repair that waits for all other Repair, Private or not.
+const Last = math.MaxInt64
 
 // Run is messages for one peer that leave back to back, as far as the link's rate allows.
 type Run struct {
@@ -22,6 +26,8 @@ type Run struct {
 	// Spare marks Live data that nobody needs unless other data is lost. It waits in a queue of its
 	// own, which waits for all other Live data, yields to Repair and is no part of any Backlog.
 	Spare bool
+	// Private marks Repair for a private peer, which has no other source. It waits in a queue of its own, with the same share as Live.
+	Private bool
 	// Rare says that all nodes wait for the run, and that no other node can send it. A host that lags makes up more time for it.
 	Rare bool
 	// Joins lets the run take along others that wait for the same peer and are due soon after it. Their ranks

@@ -292,6 +292,27 @@ func TestSpareRunsWaitForLiveDataAndYieldToRepair(t *testing.T) {
 	}
 }
 
+func TestPrivateRepairHasTheShareOfLiveDataAndGoesBeforeTheLastRank(t *testing.T) {
+	l := newLink()
+	answers, copies := 0, 0
+	for range 1000 {
+		l.Send(l.to, wire.Live, full)
+		l.Queue(uplink.Run{To: l.to, Class: wire.Repair, Rank: uplink.Last, Messages: []wire.Message{full}, Left: func(bool) { copies++ }})
+	}
+	for range 200 {
+		l.Queue(uplink.Run{To: l.to, Class: wire.Repair, Private: true, Messages: []wire.Message{full}, Left: func(bool) { answers++ }})
+	}
+	if backlog := l.Backlog(wire.Repair); backlog != 1200*uplink.WireSize(full) {
+		t.Errorf("the backlog of repair is %d bytes", backlog)
+	}
+	if l.runUntil(380 * time.Millisecond); answers < 188 || answers > 194 || copies > 0 {
+		t.Errorf("of 380 datagrams, %d were answers and %d copies", answers, copies)
+	}
+	if l.runUntil(500 * time.Millisecond); copies < 18 || copies > 24 {
+		t.Errorf("%d copies left in the 100 ms after the answers, want 20", copies)
+	}
+}
+
 func TestWhatLeftAtAnUnderratedRateDoesNotHoldUpTheLinkOnceItIsCorrected(t *testing.T) {
 	for corrected, want := range map[float64]time.Duration{rate: 9 * time.Millisecond, rate / 80: time.Second} {
 		l := newLink()

@@ -79,3 +79,11 @@ func TestANodeThatIsNotReadyNamesAConsumerAstray(t *testing.T) {
 		t.Errorf("the notes are %v", notes)
 	}
 }
+
+// The key may have been removed already, and keeps its room all the same.
+func TestAKeyOverItsShareNeedsRoomAndNotRemoval(t *testing.T) {
+	notes := limitNotes([]chain.Limited{{Producer: st.Alice, Limit: chain.OverShare}}, nil)
+	if len(notes) != 1 || !strings.Contains(notes[0].Text, "raise the limit") || strings.Contains(notes[0].Text, "remove the key") {
+		t.Errorf("the notes are %v", notes)
+	}
+}

@@ -38,7 +38,7 @@ func limitNotes(limited []chain.Limited, laggards []string) (notes []Note) {
 		}
 	}
 	note(chain.OverRate, "producer_over_rate", "Blocks of %s come faster than the network file allows, and wait. Other producers are not affected.")
-	remedy := "Make room, or remove the key from the network file."
+	remedy := "Make room, or raise the limit. Removing a key frees no room until its blocks expire."
 	if len(laggards) > 0 {
 		remedy = "Make room, or acknowledge the blocks of these consumers or delete them: " + strings.Join(laggards, ", ") + "."
 	}

@@ -51,3 +51,25 @@ func TestAProducerRestartsAfterMostNodesHaveBeenClosed(t *testing.T) {
 		producer.MustPublish([]byte("after the restart"))
 	})
 }
+
+func TestAllNodesRestartOnceTheyHaveForgottenAScaleDown(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		members := nodetest.Running(t, 7)
+		left := members[:3]
+		time.Sleep(10 * time.Second)
+		for _, leaving := range members[3:] {
+			nodetest.Must(t, leaving.Close())
+		}
+		time.Sleep(70 * time.Minute)
+		for _, m := range left {
+			nodetest.Must(t, m.Close())
+		}
+		for _, m := range left {
+			m.Start()
+		}
+		for _, m := range left {
+			nodetest.Must(t, m.WaitReady(nodetest.Context(t)))
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -32,6 +33,33 @@ func TestARestartNeedsNoOperatorAfterMostNodesHaveStoppedCleanly(t *testing.T) {
 		w.ready(producer)
 		w.spread(producer.publish(100))
 	}
+}
+
+// restartsAfterAScaleDown stops six of ten nodes for good, and a minute later restarts the other four together.
+func restartsAfterAScaleDown(w *world) {
+	left := w.nodes[:4]
+	for _, leaving := range w.nodes[4:] {
+		leaving.stop()
+	}
+	w.run(time.Minute)
+	w.stopWhile(left, func() {})
+	if !w.clock.RunUntil(time.Minute, left[0].Ready) {
+		w.t.Error("it needs its operator")
+	}
+}
+
+// The four would have heard the same if all ten had stopped in turn, and six were now behind a partition.
+func TestAllNodesRestartSoonAfterAScaleDown(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it needs its operator")
+	restartsAfterAScaleDown(newWorld(t, 10, 1))
+}
+
+func TestAllNodesRestartSoonAfterAScaleDownThatLeavesTheTrustedOnes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10, 1)
+	w.trust(w.nodes[1:4]...)
+	restartsAfterAScaleDown(w)
 }
 
 func TestCleanStopsMakeNoMajorityOfAnEarlierLoss(t *testing.T) {

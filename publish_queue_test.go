@@ -189,3 +189,11 @@ func TestAForceThatFailedDoesNotTakeEffectLater(t *testing.T) {
 		must(t, m.ForceReady(nodetest.Context(t)))
 	})
 }
+
+func TestADraftOfTheNodesOwnKeyIsAdmittedByItsZeroProducer(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m, d := nodetest.Running(t, 1)[0], larkcast.Draft{Body: []byte("own")}
+		nodetest.Must(t, errors.Join(m.MayPublish(d.Producer), m.Admits(d.Producer, len(d.Body))))
+	})
+}

@@ -2,6 +2,8 @@ package larkcast_test
 
 import (
 	"context"
+	"crypto"
+	"crypto/ed25519"
 	"errors"
 	"sync"
 	"testing"
@@ -79,5 +81,36 @@ func TestADraftDoesNotWaitForARateThatItsPatienceWillNotSee(t *testing.T) {
 		if took := time.Since(began); took > time.Second {
 			t.Errorf("the refusals took %v", took)
 		}
+	})
+}
+
+func TestDraftsThatWaitForTheirKeysRateLeaveTheQueueToOtherKeys(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 1)
+		signer := net.ListProducers(1)[0]
+		net.Members[0].Config.Signers = []crypto.Signer{signer}
+		net.Network.Limits.BlockBytesPerSecond = 1 << 20
+		net.Write()
+		m := net.StartAll()[0]
+		ctx, cancel := context.WithCancel(t.Context())
+		var greedy, modest sync.WaitGroup
+		defer greedy.Wait()
+		defer cancel()
+		for range 6 { // one is published, one is refused, and four fill the queue
+			greedy.Go(func() {
+				_, _ = m.PublishDraft(ctx, larkcast.Draft{Body: nodetest.Random(16 << 20), Patience: time.Hour})
+			})
+			time.Sleep(time.Second)
+		}
+		for range 20 {
+			modest.Go(func() {
+				d := larkcast.Draft{Producer: larkcast.Key(signer.Public().(ed25519.PublicKey)), Body: nodetest.Random(100)}
+				if _, err := m.PublishDraft(ctx, d); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		modest.Wait()
 	})
 }

@@ -78,7 +78,7 @@ pub enum Count {
 #[serde(rename_all = "snake_case")]
 #[non_exhaustive]
 pub enum Cause {
-    /// You fell both 32,768 votes and 5 s behind.
+    /// You fell both 32,768 votes and 5 s behind. A large vote counts once for each KiB.
     SlowReader,
     /// They were older than [`VoteOptions::max_age`].
     MaxAge,

@@ -97,3 +97,12 @@ func TestAnEmptyNameIsNotRedirectedToAnotherRequest(t *testing.T) {
 		c.open("POST /v1/topics//batch", strings.NewReader(`{"messages": ["AA=="]}`), http.StatusNotFound) //nolint:bodyclose // closed when the test ends
 	})
 }
+
+func TestAKeyOfZerosIsNotTakenForTheNodesOwn(t *testing.T) {
+	nodetest.Virtual(t, func(t *testing.T) {
+		c := newCaller(t, nodetest.Running(t, 1)[0])
+		for _, line := range []string{"POST /v1/blocks?producer=", "POST /v1/votes?voter="} {
+			c.refused(line+strings.Repeat("0", 64), "x", http.StatusForbidden, "not_listed")
+		}
+	})
+}

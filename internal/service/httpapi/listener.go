@@ -2,9 +2,11 @@ package httpapi
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/host/rawio"
@@ -17,6 +19,8 @@ const (
 	// connections at a time may go beyond longHead bytes.
 	longHead     = 32 << 10
 	maxLongHeads = 16
+	// Up to maxLeaving connections beyond the limit get leavingTime to send their request, which many do before they read.
+	maxLeaving, leavingTime = 4, 2 * time.Second
 )
 
 // listener shares out connections and the room for long headers. A connection is a stranger until it has
@@ -26,6 +30,7 @@ type listener struct {
 
 	mu              sync.Mutex
 	open, longHeads slots
+	leaving         atomic.Int32
 }
 
 // slots is a bounded list of connections, the oldest first.
@@ -52,8 +57,26 @@ func (l *listener) Accept() (net.Conn, error) {
 		if ok {
 			return c, nil
 		}
-		turnAway(accepted, fmt.Sprintf("the API has %d connections open, which is its limit", l.open.limit))
+		l.refuse(accepted)
 	}
+}
+
+// refuse answers a connection that is beyond the limit.
+func (l *listener) refuse(c net.Conn) {
+	why := fmt.Sprintf("the API has %d connections open, which is its limit", l.open.limit)
+	if l.leaving.Load() >= maxLeaving {
+		turnAway(c, why)
+		return
+	}
+	l.leaving.Add(1)
+	go func() {
+		defer l.leaving.Add(-1)
+		defer c.Close()
+		_ = c.SetReadDeadline(time.Now().Add(leavingTime))
+		_, _ = c.Read(make([]byte, 1)) // Go's client drops an answer that comes before its request
+		sayBusy(c, why)
+		_, _ = io.Copy(io.Discard, c)
+	}()
 }
 
 // take gives c one of the slots. If all are held, it evicts the oldest stranger, which the caller must close.
@@ -91,11 +114,15 @@ func (l *listener) trust(c *conn) bool {
 	return c.trusted
 }
 
-// turnAway answers a connection whose request will not be served. The few bytes wait only
-// for a client that has left earlier answers unread.
+// turnAway answers and closes a connection whose request will not be served.
 func turnAway(c net.Conn, why string) {
+	sayBusy(c, why)
+	c.Close()
+}
+
+// sayBusy writes a few bytes, which wait only for a client that has left earlier answers unread.
+func sayBusy(c net.Conn, why string) {
 	_ = c.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
 	body := fmt.Sprintf("{\"code\":\"busy\",\"error\":%q}\n", why)
 	fmt.Fprintf(c, "HTTP/1.0 429 Too Many Requests\r\nContent-Type: application/json\r\nContent-Length: %d\r\nRetry-After: 1\r\n\r\n%s", len(body), body)
-	c.Close()
 }

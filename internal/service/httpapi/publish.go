@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -46,10 +47,8 @@ func (a api) parsePublish(query url.Values) (d larkcast.Draft, wait time.Duratio
 			return d, 0, err
 		}
 	}
-	if query.Has("producer") {
-		if err := d.Producer.UnmarshalText([]byte(query.Get("producer"))); err != nil {
-			return d, 0, invalid("producer: %v", err)
-		}
+	if err := parseSigner(query, "producer", &d.Producer); err != nil {
+		return d, 0, err
 	}
 	for name, flag := range map[string]*bool{"replace": &d.Replace, "retry": &d.Retry} {
 		if !query.Has(name) {
@@ -67,6 +66,19 @@ func (a api) parsePublish(query url.Values) (d larkcast.Draft, wait time.Duratio
 	d.Retry = d.Retry || d.RequestID == ""
 	wait, err = waitOf(query, DefaultWait)
 	return d, wait, err
+}
+
+// parseSigner reads the key that is to sign, if the query names one. The node would take a zero key for its own.
+func parseSigner(query url.Values, name string, key *larkcast.Key) error {
+	if !query.Has(name) {
+		return nil
+	}
+	if err := key.UnmarshalText([]byte(query.Get(name))); err != nil {
+		return invalid("%s: %v", name, err)
+	} else if *key == (larkcast.Key{}) {
+		return fmt.Errorf("%s is all zeros: %w", name, larkcast.ErrNotListed)
+	}
+	return nil
 }
 
 func (a api) publish(w http.ResponseWriter, r *http.Request) error {

@@ -58,5 +58,12 @@ func TestAConnectionBeyondThoseWithTheTokenIsRefused(t *testing.T) {
 			answerOn(t, begin(withToken+"\r\n"), http.StatusOK)
 		}
 		answerOn(t, begin(withToken+"\r\n"), http.StatusTooManyRequests)
+		upload := begin(withToken + "Content-Length: 20000000\r\n\r\n")
+		_, err := upload.Write(make([]byte, 20_000_000))
+		must(t, err)
+		answerOn(t, upload, http.StatusTooManyRequests)
+		for range 20 { // too many to be read out
+			answerOn(t, begin(withToken+"\r\n"), http.StatusTooManyRequests)
+		}
 	})
 }

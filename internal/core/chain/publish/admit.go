@@ -45,13 +45,25 @@ func (ks *Keys) Admits(producer ident.Key, size int) error {
 	if ks.overloaded = ks.overloaded && ks.holds(surgeWait); ks.overloaded {
 		longest = standingWait + standingWrites*ks.node.Bulk.Window.Write()
 	}
-	// One key's queue shuts out no other key.
-	full := len(p.drafts) > 0 && (ks.drafts >= maxDrafts || ks.bytes+size > maxDraftBytes)
-	if full || ks.holds(longest) && ks.ahead(p) > fewDrafts && ks.expectedWait(p) > longest {
+	if ks.full(p, size) || ks.holds(longest) && ks.ahead(p) > fewDrafts && ks.expectedWait(p) > longest {
 		ks.overloaded = true
 		return ks.busy(p, ErrBusy)
 	}
 	return nil
+}
+
+// full reports whether the queue has no room for a key's next draft. One key's queue shuts out no other key,
+// and the drafts of keys that are over their rates count only against those keys.
+func (ks *Keys) full(p *publisher, size int) bool {
+	drafts, bytes := ks.drafts, ks.bytes+size
+	for _, other := range ks.waiting {
+		if other.overRate && !p.overRate {
+			for _, d := range other.drafts {
+				drafts, bytes = drafts-1, bytes-len(d.Body)
+			}
+		}
+	}
+	return len(p.drafts) > 0 && (drafts >= maxDrafts || bytes > maxDraftBytes)
 }
 
 // ahead returns how many drafts would have their turns before a key's next, if as many other keys go on waiting.

@@ -226,10 +226,22 @@ func (r *deliveryRun) wantSiblings(call *publishCall) {
 	}
 }
 
-// wantLost checks that no holder of a number has been in reach of a node that calls it lost.
+// wantLost checks that no holder of a number has been in reach of a node that calls it lost. If the node has one
+// version, and lacks another that one of its blocks names, it means that other.
 func (r *deliveryRun) wantLost(n *node, seq uint64) {
+	meant := r.confirmed[r.expiredBlocks:]
+	var parents []*block.Header
+	for _, call := range r.accepted[r.expiredCalls:] {
+		h := call.Header
+		if h.Seq == seq && !n.holds(h) && slices.ContainsFunc(n.Store.Versions(r.key, seq+1), func(next *block.Header) bool { return next.Follows(h) }) {
+			parents = append(parents, h)
+		}
+	}
+	if len(parents) > 0 && len(n.Store.Versions(r.key, seq)) > 0 {
+		meant = slices.DeleteFunc(slices.Clone(meant), func(h *block.Header) bool { return !slices.ContainsFunc(parents, h.SameBlock) })
+	}
 	for _, other := range r.nodes {
-		for _, h := range r.confirmed[r.expiredBlocks:] {
+		for _, h := range meant {
 			heldFor := r.clock.Now() - r.sites[other.index].saved[idOf(h)]
 			if h.Seq == seq && other.Store.HasBody(h) && heldFor >= stream.Patience && r.inReach(n, other) {
 				r.fail("false loss: node %d calls %s lost, which node %d holds", n.index, describe(h), other.index)

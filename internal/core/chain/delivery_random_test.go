@@ -84,6 +84,13 @@ func TestDeliveryThroughHeaderSwitches(t *testing.T) {
 	}
 }
 
+// The test once took a lost sibling for the version of its number that nodes hold: in a producer's loss, and in a reader's gap.
+func TestDeliveryBesideASiblingThatIsLostEverywhere(t *testing.T) {
+	t.Parallel()
+	runDelivery(t, 503000147)
+	runDeliveryWith(t, 503000353, rand.New(rand.NewPCG(503000353, 4)))
+}
+
 // switchHeaders now and then edits the network file, mostly to version 3. A node that does not reload it does so later, or at its next start.
 func (r *deliveryRun) switchHeaders() {
 	if r.switches == nil || r.switches.IntN(4) > 0 {

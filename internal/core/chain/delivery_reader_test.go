@@ -45,7 +45,9 @@ type subscriber struct {
 
 	got   map[store.Position]bool
 	named map[store.Position]bool // in conflicts, or as rejected
-	told  map[uint64]bool         // the numbers of conflicts
+	// ignored has the blocks that it was handed, and did not take.
+	ignored map[store.Position]bool
+	told    map[uint64]bool // the numbers of conflicts
 	// taken has the headers of got, by lineage, and lacked those of them that the node has lacked under the open stream.
 	taken, lacked map[block.Ref]*block.Header
 	// retaken has those that came again, or after their child, from a node that could not link them to the position. They have ends of their own in it.
@@ -67,6 +69,7 @@ func (r *deliveryRun) subscribe() {
 	for i, s := range r.subscribers {
 		s.run, s.index, s.retaken, s.handed = r, i, map[block.Ref]*block.Header{}, map[block.Ref]*block.Header{}
 		s.got, s.named, s.told, s.taken = map[store.Position]bool{}, map[store.Position]bool{}, map[uint64]bool{}, map[block.Ref]*block.Header{}
+		s.ignored = map[store.Position]bool{}
 		s.stored = s.text(nil, store.Position{})
 	}
 }
@@ -216,7 +219,7 @@ func (s *subscriber) take(e *stream.Event) {
 			s.got[idOf(e.Header)], s.taken[e.Header.Lineage()], s.stored = true, e.Header, s.text(s.cursor, idOf(e.Header))
 			s.handed[e.Header.Lineage()] = e.Header
 			s.noteOverflow()
-		} else if e.Kind == stream.Rejected {
+		} else if s.ignored[idOf(e.Header)] = true; e.Kind == stream.Rejected {
 			s.named[idOf(e.Header)] = true
 		}
 	case stream.Conflict:
@@ -253,7 +256,7 @@ func (s *subscriber) takeGap(e *stream.Event) {
 	switch {
 	case e.Last <= s.run.expired && s.home != nil && s.at != s.home:
 		s.at = s.home
-	case e.Last <= s.mayMiss || !slices.ContainsFunc(s.run.nodes, holds):
+	case e.Last <= s.mayMiss || !slices.ContainsFunc(s.run.nodes, holds) || s.lacksOnlyLostSiblings(e):
 		s.mayMiss = max(s.mayMiss, min(e.Last, s.run.expired))
 		s.run.seen["gap"]++
 		s.stored = s.text(s.cursor.After(e), e.Position())
@@ -264,6 +267,15 @@ func (s *subscriber) takeGap(e *stream.Event) {
 			}
 		}
 	}
+}
+
+// lacksOnlyLostSiblings reports whether a gap covers a block that the reader lacks, and it has had all those that any node holds.
+func (s *subscriber) lacksOnlyLostSiblings(gap *stream.Event) bool {
+	lacked := func(h *block.Header) bool {
+		return gap.Seq <= h.Seq && h.Seq <= gap.Last && !s.has(h) && !s.ignored[idOf(h)]
+	}
+	return slices.ContainsFunc(s.run.accepted, func(call *publishCall) bool { return lacked(call.Header) }) &&
+		!slices.ContainsFunc(s.run.nodes, func(n *node) bool { return slices.ContainsFunc(s.run.held(n), lacked) })
 }
 
 // checkOrder checks that numbers rise by one, where a rejected block may fill one, and that a change of branch was told first.

@@ -91,6 +91,12 @@ func TestDeliveryBesideASiblingThatIsLostEverywhere(t *testing.T) {
 	runDeliveryWith(t, 503000353, rand.New(rand.NewPCG(503000353, 4)))
 }
 
+// A block that was lost on a branch which the key had left kept its node from publishing, and that branch's callers waiting.
+func TestDeliveryBesideALostBlockOfAnOvertakenBranch(t *testing.T) {
+	t.Parallel()
+	runDeliveryWith(t, 503000502, rand.New(rand.NewPCG(503000502, 4)))
+}
+
 // switchHeaders now and then edits the network file, mostly to version 3. A node that does not reload it does so later, or at its next start.
 func (r *deliveryRun) switchHeaders() {
 	if r.switches == nil || r.switches.IntN(4) > 0 {

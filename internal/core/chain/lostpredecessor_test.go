@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -72,6 +73,28 @@ func TestNoBlockIsConfirmedAboveALostVersion(t *testing.T) {
 			w.nodes[0].answer(body, lost.Seq)
 			w.wantCopiesWhenConfirmed(last, lost)
 		})
+	}
+}
+
+func TestALostBlockOfAnOvertakenBranchDoesNotStopItsKey(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 1)
+	n, standby := w.nodes[0], w.nodes[1]
+	standby.signers = []signer.Signer{signer.Of(n.private)}
+	standby.restart(nil)
+	w.ready(standby)
+	_, lost, last := loseBesideSiblings(w, func(*block.Header, []byte) {})
+	for range 3 {
+		w.confirm(standby.submit(chain.Request{Producer: n.key, Body: w.body(100)}))
+	}
+	w.isolate()
+	w.run(20 * time.Second)
+	if told, ok := errors.AsType[*chain.LostError](last.Err); !ok || told.Seq != lost.Seq {
+		t.Errorf("the overtaken publish stands at %+v", last)
+	}
+	for range 5 {
+		w.confirm(n.submit(chain.Request{Body: w.body(100)}))
+		w.run(5 * time.Second)
 	}
 }
 

@@ -16,10 +16,10 @@ type unfound struct {
 	child *block.Header // the held block that names it, or nil if it was skipped
 }
 
-// lostPredecessor returns the error for a key's unfound block, or nil once that has come, been replaced or expired.
+// lostPredecessor returns the error for a key's unfound block, or nil once that has come, been replaced, expired or been passed by.
 func (ks *Keys) lostPredecessor(p *publisher, l *log.Log) *LostError {
 	u := p.unfound
-	if u.child != nil && ks.misses(p, l, u.child) || u.child == nil && ks.missesSkipped(p, u.seq) {
+	if u.child != nil && ks.misses(p, l, u.child) && !ks.passedBy(p, l, u.child) || u.child == nil && ks.missesSkipped(p, u.seq) {
 		return &LostError{Producer: p.Key, Seq: u.seq, Skipped: u.child == nil}
 	}
 	return nil
@@ -87,11 +87,36 @@ func (ks *Keys) awaitsMissing(p *publisher, b *pending) bool {
 			ks.node.ReviewWithin(log.ReviewEvery)
 		case h.Seq <= b.receipts.base && ks.misses(p, l, h):
 			if missed = true; !ks.wants.PutsOff(l, h.Seq-1, h.Prev) {
-				p.unfound = unfound{h.Seq - 1, h}
+				ks.noteUnfound(p, l, b, h)
 			}
 		}
 	}
 	return b.seeking || missed
+}
+
+// noteUnfound takes a lost predecessor of a pending block. That stops the key. If the key has left that branch, only the branch's publishes fail.
+func (ks *Keys) noteUnfound(p *publisher, l *log.Log, b *pending, child *block.Header) {
+	if !ks.passedBy(p, l, child) {
+		p.unfound = unfound{child.Seq - 1, child}
+		return
+	}
+	descends := func(h *block.Header) bool {
+		h = ks.ancestorAt(h, child.Seq)
+		return h != nil && h.SameBlock(child)
+	}
+	for _, other := range p.pending {
+		if len(other.reports) > 0 && (other == b || descends(other.header)) {
+			outcome := ks.progress(p, other.header, false)
+			outcome.Err = &LostError{Producer: p.Key, Seq: child.Seq - 1}
+			other.tell(outcome)
+		}
+	}
+}
+
+// passedBy reports whether held headers prove that the key's next block will not descend from h's predecessor.
+func (ks *Keys) passedBy(p *publisher, l *log.Log, h *block.Header) bool {
+	instead := ks.ancestorAt(ks.heldLink(p, l, l.Top), h.Seq)
+	return instead != nil && instead.Seq == h.Seq && (instead.Prev != h.Prev || instead.Parent != h.Parent)
 }
 
 // foundMissing reports whether the node now holds a version that a block's requests have left out.

@@ -97,13 +97,13 @@ func (pu *Pursuer) OwnLags() []Lag {
 }
 
 // provenLags returns the lags that the current answers show, and still do beside the last answers of the peers that are late.
-// Such a peer keeps its say until it is found silent, or one holder among few peers would be most of them at each lost datagram.
+// Such a peer keeps its say while it may answer, or one holder among few peers would be most of them at each lost datagram.
 func (pu *Pursuer) provenLags(lagsAmong func(func(*peers.Row) bool) ([]Lag, bool)) []Lag {
 	current, _ := lagsAmong(pu.answers)
 	if len(current) == 0 {
 		return nil
 	}
-	withLate, _ := lagsAmong((*peers.Row).HasSay)
+	withLate, _ := lagsAmong(func(r *peers.Row) bool { return r.MayAnswer(pu.node.Now()) })
 	return slices.DeleteFunc(current, func(found Lag) bool { return !slices.Contains(withLate, found) })
 }
 

@@ -86,6 +86,12 @@ func (r *Row) Answers(now env.Time) bool {
 	return r.HasSay() && r.Fresh(now) && (r.Heard >= r.Asked || now-r.Asked <= r.Patience())
 }
 
+// MayAnswer reports whether a row has a say, and is fresh or has yet to miss all tries of a Digest. A peer that was still
+// fresh after those gets as many again, so it is found silent up to two seconds later than this.
+func (r *Row) MayAnswer(now env.Time) bool {
+	return r.HasSay() && (r.Fresh(now) || r.Heard >= r.Asked || now-r.Asked <= digestTries*r.Patience())
+}
+
 // Untried reports whether a chosen peer has neither answered nor been found silent.
 func (r *Row) Untried() bool { return r.Chosen && max(r.AsOf, r.GaveUp) < 0 }
 

@@ -23,6 +23,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A request that a crash had cut off got success for a standby's block](crash-takes-standbys-block.md)
 - [Half an answer came as a 200](crashed-program-gives-half-an-answer.md)
 - [The note of a deferred block outlasted its replacement](deferred-note-outlasts-replacement.md)
+- [A lost block of a branch that the key had left stopped its node from publishing](lost-block-of-a-left-branch-stops-the-key.md)
 - [A primary that deferred the confirmed block built on its failed one](deferring-primary-orphans-confirmed.md)
 - [A sentry that deferred all blocks had its standby replace a confirmed one](deferring-sentry-replaces-confirmed.md)
 - [A key that was deleted from the network file stranded its confirmed blocks](deleted-producer-strands-its-blocks.md)
@@ -304,6 +305,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A network whose memories of peers were all damaged did not start](damaged-memories-need-force-ready.md)
 - [A dead first name server kept a node from joining](dead-first-nameserver.md)
 - [Old blocks were saved as 10 s old, and kept a full node unready](doubted-age-keeps-disk-full.md)
+- [The last answer of a cut-off peer kept a node ready a second too long](cut-off-peer-hides-a-lag.md)
 - [Two of three dual-stack bootstrap nodes were no quorum](dual-stack-fresh-no-quorum.md)
 - [An edited `members` file took a key that anybody can sign for](edited-members-takes-weak-key.md)
 - [An empty bootstrap node was ready before the holders had called](empty-bootstrap-ready-early.md)

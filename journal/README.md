@@ -234,6 +234,7 @@ Older pages keep [the words of their day](once-each.md#words). [Bugs](#bugs) hav
 | [late-blocks](late-blocks.md) † | what made blocks take over 6 s, and what is left of that tail |
 | [slack-in-the-schedules](slack-in-the-schedules.md) | why slow links, random loss and starts had no slack, and the three causes that are left |
 | [late-arrivals](late-arrivals.md) | the causes of late blocks and starts: a producer's debt, a few slow holders, spent budgets and false rates |
+| [late-on-fresh-seeds](late-on-fresh-seeds.md) | the catch-up targets on fresh seeds, why a return to the wide chain overflows, and the sums behind the known issues |
 | [sweeps-after-the-redesign](sweeps-after-the-redesign.md) | four regressions, the causes of late confirmations, and why a greedy producer's burst delays starts |
 | [final-sweeps](final-sweeps.md) | fresh schedules on the final code, and the causes and rates of their failures |
 | [seeds-that-moved](seeds-that-moved.md) | a newcomer that hid a lag, and the fixed seeds that the last changes of timing moved |
@@ -278,6 +279,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `late-blocks-keep-their-debt`, `drafts-wait-for-repair` | `7d18bcbf` | [sweeps-after-the-redesign](sweeps-after-the-redesign.md) |
 | `slow-downlink-switches`, `half-of-the-link-each` | `b5214aba` | [late-arrivals](late-arrivals.md) |
 | `ended-push-switches` | `74a1ab71` | [ended-push-starves-its-pull](bugs/ended-push-starves-its-pull.md) |
+| `wide-push-pauses` | `dc525a52` | [late-on-fresh-seeds](late-on-fresh-seeds.md) |
 | `punchable-acquaintances` | `41826a30` | [final-sweeps](final-sweeps.md) |
 | `refusal-of-one-block` | `b4cd4232` | [slack-in-the-schedules](slack-in-the-schedules.md) |
 | `pulls-own-limit` | `8391f452` | [return-to-a-full-link](return-to-a-full-link.md) |

@@ -49,6 +49,7 @@ Older pages keep [the words of their day](once-each.md#words). [Bugs](#bugs) hav
 | [second-reading-of-replaced-tests](second-reading-of-replaced-tests.md) | whether each replaced test is as strict, and the bugs that were planted to find out |
 | [second-reading-of-wide-blocks](second-reading-of-wide-blocks.md) | the same for the work on wide blocks and groups of votes, and a review of the cipher, midstates, parity and pooled bodies |
 | [second-reading-of-tcp-and-overload](second-reading-of-tcp-and-overload.md) | the same for TCP, topics, large votes and overload; tests that fail by chance; two faults in code that nobody had tried |
+| [uploads-over-the-rate](uploads-over-the-rate.md) | why large and chunked uploads lost over a key's rate, three rules for who waits, and the API tried through four kinds of client |
 | [tried-as-a-user](tried-as-a-user.md) | large votes, the Rust client, bans, quoted seals and wide blocks on real processes, and five faults |
 | [losses-checked-again](losses-checked-again.md) | which rows had no attempt, what the acceptance scripts that fail show, and the last changed tests |
 | [wide-blocks-on-real-processes](wide-blocks-on-real-processes.md) | a tester's runs of wide blocks, upgrades, faults and overload on real processes, and what they left out |
@@ -262,6 +263,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | patch | commit | page |
 | --- | --- | --- |
 | `data-path/*` | `977975b4` | [relay-profile](relay-profile.md) |
+| `rate-by-last-size`, `rate-every-second` | `74a1ab71` | [uploads-over-the-rate](uploads-over-the-rate.md) |
 | `data-path-2/*` | `1e155704` | [data-path](data-path.md) |
 | `idle-relays-switches` | `9693696c` | [idle-relays](idle-relays.md) |
 | `shares-without-peers` | `977975b4` | [sealed-keys](sealed-keys.md) |

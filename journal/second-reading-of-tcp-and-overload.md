@@ -20,7 +20,7 @@ The first draft after it still needs an empty uplink. And a late wide block no l
 
 ## Seen and left
 
-- **Wide blocks lose under overload.** Offered more than the key's rate, those nodes took 3 of 55 uploads of 32 MiB and 77 of 95 of 8 MiB. Which limit refused them was not traced. None of 17 chunked ones got through, and three of those clients saw a broken pipe in place of the 429.
+- **Wide blocks lose under overload.** Offered more than the key's rate, those nodes took 3 of 55 uploads of 32 MiB and 77 of 95 of 8 MiB. Which limit refused them was not traced. None of 17 chunked ones got through, and three of those clients saw a broken pipe in place of the 429. It has since been [traced and fixed](uploads-over-the-rate.md).
 - **A client that leaves while its upload waits** keeps its place for up to 6 s, since Go's server notices only when the body is read. This is from reading.
 - **Relayed receipts reach more producers.** A reachable one that takes no TCP calls, and has two contacts for three confirmations, now believes a hostile contact once the other has relayed a receipt. The release stayed pending there.
   It needs `transport = "udp"`, `NoTCPListener` or a TCP port that is taken. Trusted nodes' signed receipts are still needed. The threat model had it, and the guarantees now do. This too is from reading.

@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"crypto"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -125,5 +127,22 @@ func TestAClientThatSendsAllBeforeItReadsGetsItsRefusal(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		finish(plain, body[1:], http.StatusTooManyRequests)
 		finish(chunked, chunks[20<<20:], http.StatusTooManyRequests)
+	})
+}
+
+func TestUploadsThatWaitForTheirKeysRateLeaveMemoryForAnotherKeysWideBlock(t *testing.T) {
+	knownbug.Expect(t, "other requests take the memory for uploads")
+	nodetest.Virtual(t, func(t *testing.T) {
+		network := nodetest.New(t, 1)
+		signer := network.ListProducers(1)[0]
+		network.Members[0].Config.Signers = []crypto.Signer{signer}
+		network.Network.MaxBlockBytes, network.Network.Limits.BlockBytesPerSecond = larkcast.MaxBlockSize, 2<<20
+		network.Write()
+		begin := serve(t, network.StartAll()[0])
+		for range 4 { // one is published, one is refused, and two wait
+			begin(post(larkcast.MaxBlockSize) + string(nodetest.Random(larkcast.MaxBlockSize)))
+			time.Sleep(time.Second)
+		}
+		answerOn(t, begin(request(fmt.Sprintf("POST /v1/blocks?producer=%x", signer.Public()), string(nodetest.Random(20<<20)))), http.StatusOK)
 	})
 }

@@ -21,6 +21,8 @@ const (
 	maxPacket = 1500
 	// tick is how often each link is served. Waking for every packet costs more than carrying it.
 	tick = time.Millisecond
+	// turn is how many packets are taken from a node before it is handed its own again, so that a busy sender still hears.
+	turn = 128
 )
 
 var buffers = sync.Pool{New: func() any { return new([maxPacket]byte) }}
@@ -109,8 +111,13 @@ func (f *Fabric) Start() {
 // serve moves what is due on one link. The model runs on its own times, so a late turn delays the
 // packets of that turn and takes nothing from the link's rate.
 func (f *Fabric) serve(node int) {
-	f.deliver(f.ends[node])
-	for f.collect(node) {
+	for sent := 0; ; sent++ {
+		if sent%turn == 0 {
+			f.deliver(f.ends[node])
+		}
+		if !f.collect(node) {
+			return
+		}
 	}
 }
 

@@ -70,3 +70,33 @@ func TestABurstMeetsTheDelayTheRatesAndTheQueue(t *testing.T) {
 		t.Errorf("the last turn came 458 ms late, and the fabric says %v", worst)
 	}
 }
+
+// talker is a device that sends until it is handed a packet, or has sent its last.
+type talker struct {
+	tray
+	left int
+	tick func()
+}
+
+func (d *talker) Read(p []byte) (int, error) {
+	if len(d.got) > 0 || d.left == 0 {
+		return 0, io.EOF
+	}
+	d.left--
+	d.tick()
+	return copy(p, packetFor(0, 0)), nil
+}
+
+func TestANodeThatNeverStopsSendingIsHandedItsPackets(t *testing.T) {
+	var now time.Duration
+	quiet, busy := &tray{sent: [][]byte{packetFor(1, 0)}}, &talker{left: 10 * turn, tick: func() { now += time.Millisecond }}
+	f := New(&link.Topology{
+		Classes: []scenario.Link{{UpMbit: 12, DownMbit: 12, QueueMs: 50, MTU: maxPacket}},
+		Regions: []scenario.Region{{RTTMs: []float64{20}}}, Places: make([]link.Place, 2),
+	}, []io.ReadWriteCloser{quiet, busy})
+	f.now = func() time.Duration { return now }
+	f.serve(0)
+	if f.serve(1); len(busy.got) != 1 || busy.left == 0 {
+		t.Errorf("it was handed %d packets with %d left to send, want its one in the midst of them", len(busy.got), busy.left)
+	}
+}

@@ -8,5 +8,5 @@ We sorted them by their journal pages and the changelog, and did not see each of
 
 | patch in `alternatives/` | why it was left out |
 | --- | --- |
-| `gossipsub-settings` | It adds settings to the comparison. The figures of [gossipsub](gossipsub.md) need it. |
+| `gossipsub-settings` | It added settings to the comparison. They have since been [taken in](gossipsub.md), and the patch is gone. |
 | `measure-machines` | It is a new tool, `bench/machines`. |

@@ -6,14 +6,18 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"runtime"
+	"slices"
 	"sync"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	pb "github.com/libp2p/go-libp2p-pubsub/pb"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/clock"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -69,43 +73,58 @@ func startGossip(ctx context.Context, m *member) (_ node, err error) {
 	if g.store, err = store.Open(disk, store.Options{Suite: suite.Real()}); err != nil {
 		return nil, err
 	}
-	if g.host, err = newHost(m.self().Private, m.Addresses[m.Node], m.Settings); err != nil {
+	if g.host, err = newHost(m); err != nil {
 		return nil, errors.Join(err, g.store.Close())
 	}
-	if err = g.subscribe(ctx); err == nil {
-		err = dial(ctx, g.host, m)
-	}
-	if err != nil {
+	if err = g.join(ctx); err != nil {
 		return nil, errors.Join(err, g.Close())
 	}
 	return g, nil
 }
 
-func (g *gossipNode) subscribe(ctx context.Context) (err error) {
-	s := g.m.Settings
-	fromProducer := func(_ context.Context, _ peer.ID, message *pubsub.Message) bool {
-		_, listed := g.producers[message.GetFrom()]
-		return listed
+// validate takes in each piece, once, and says whether to pass it on.
+func (g *gossipNode) validate(_ context.Context, _ peer.ID, message *pubsub.Message) pubsub.ValidationResult {
+	producer, listed := g.producers[message.GetFrom()]
+	switch {
+	case !listed:
+		return pubsub.ValidationReject
+	case producer == g.m.self().Key:
+		return pubsub.ValidationAccept
 	}
+	go g.take(producer, message.Data)
+	if s := g.m.Settings; s.Quiet && s.slow(g.m.self().UpMbit) {
+		return pubsub.ValidationIgnore
+	}
+	return pubsub.ValidationAccept
+}
+
+// join starts the router, connects, and subscribes.
+func (g *gossipNode) join(ctx context.Context) (err error) {
+	s := g.m.Settings
+	params := s.router(g.m.self().UpMbit)
 	if g.router, err = pubsub.NewGossipSub(ctx, g.host,
-		pubsub.WithGossipSubParams(s.router(g.m.self().UpMbit)), pubsub.WithFloodPublish(s.Flood),
-		pubsub.WithDefaultValidator(fromProducer, pubsub.WithValidatorInline(true)),
+		pubsub.WithGossipSubParams(params), pubsub.WithFloodPublish(s.Flood),
+		pubsub.WithDefaultValidator(g.validate, pubsub.WithValidatorInline(true)),
 		pubsub.WithMaxMessageSize(2*block.MaxSize), pubsub.WithPeerOutboundQueueSize(roomy),
 		pubsub.WithValidateQueueSize(roomy), pubsub.WithEventTracer(g),
 	); err != nil {
 		return err
+	}
+	if err := dial(ctx, g.host, g.m); err != nil {
+		return err
+	}
+	if s.Servers > 0 && s.slow(g.m.self().UpMbit) { // the servers first mesh with each other
+		clock.Sleep(ctx, params.HeartbeatInitialDelay+params.HeartbeatInterval)
 	}
 	for i := range s.Topics {
 		topic, err := g.router.Join(fmt.Sprint("b", i))
 		if err != nil {
 			return err
 		}
-		messages, err := topic.Subscribe(pubsub.WithBufferSize(roomy))
-		if err != nil {
+		if _, err := topic.Relay(); err != nil {
 			return err
 		}
 		g.topics = append(g.topics, topic)
-		go g.read(ctx, messages)
 	}
 	return nil
 }
@@ -116,33 +135,27 @@ func (g *gossipNode) Trace(e *pb.TraceEvent) {
 	case pb.TraceEvent_DROP_RPC:
 		g.m.count("drop_rpc")
 	case pb.TraceEvent_REJECT_MESSAGE:
-		g.m.count("drop_rejected")
+		if e.GetRejectMessage().GetReason() != pubsub.RejectValidationIgnored {
+			g.m.count("drop_rejected")
+		}
 	case pb.TraceEvent_DUPLICATE_MESSAGE:
 		g.m.count("duplicates")
 	}
 }
 
-func (g *gossipNode) read(ctx context.Context, messages *pubsub.Subscription) {
-	for {
-		message, err := messages.Next(ctx)
-		if err != nil {
-			return
-		}
-		if message.GetFrom() == g.host.ID() {
-			continue
-		}
-		g.mu.Lock()
-		h, body, err := g.puzzles.add(g.producers[message.GetFrom()], message.Data)
-		g.mu.Unlock()
-		switch {
-		case h == nil:
-		case sha256.Sum256(body) != h.Hash:
-			err = fmt.Errorf("block %d has the wrong hash", h.Seq)
-		default:
-			err = g.save(h, body)
-		}
-		g.m.fail(err)
+// take saves the block that a piece completes.
+func (g *gossipNode) take(producer ident.Key, piece []byte) {
+	g.mu.Lock()
+	h, body, err := g.puzzles.add(producer, piece)
+	g.mu.Unlock()
+	switch {
+	case h == nil:
+	case sha256.Sum256(body) != h.Hash:
+		err = fmt.Errorf("block %d has the wrong hash", h.Seq)
+	default:
+		err = g.save(h, body)
 	}
+	g.m.fail(err)
 }
 
 // save syncs a block, and delivers those of its producer that are now next.
@@ -174,18 +187,38 @@ func (g *gossipNode) publish(ctx context.Context, body []byte) (record.Block, er
 	h := block.Header{
 		Producer: g.m.self().Key, Seq: g.last.Seq + 1, Prev: g.last.Hash, Hash: sha256.Sum256(body), Size: uint32(len(body)), Beta: 1,
 	}
-	if err := g.save(&h, body); err != nil {
-		return record.Block{}, err
-	}
 	g.last = h
-	// A batch is sent so that each piece leaves once before any leaves twice.
-	var batch pubsub.MessageBatch
-	for i, message := range cut(&h, body, cmp.Or(g.m.Settings.PieceKB<<10, len(body))) {
-		if err := g.topics[i%len(g.topics)].AddToBatch(ctx, &batch, message); err != nil {
-			return record.BlockOf(&h), err
+	saved := sync.OnceValue(func() error { return g.save(&h, body) })
+	go saved() //nolint:errcheck // send waits for it, and returns its error
+	return record.BlockOf(&h), cmp.Or(g.send(ctx, &h, body, saved), errUnconfirmed)
+}
+
+// send codes and signs a block while it is being saved, and lets none of it leave before that.
+func (g *gossipNode) send(ctx context.Context, h *block.Header, body []byte, saved func() error) error {
+	s := g.m.Settings
+	messages, err := cut(h, body, cmp.Or(s.PieceKB<<10, len(body)), s.Parity)
+	if err != nil {
+		return err
+	}
+	dealt := 0
+	for some := range slices.Chunk(messages, cmp.Or(s.Batch, len(messages))) {
+		// A batch is sent so that each piece leaves once before any leaves twice.
+		var batch pubsub.MessageBatch
+		var signers errgroup.Group
+		signers.SetLimit(runtime.GOMAXPROCS(0))
+		for _, message := range some {
+			topic := g.topics[dealt%len(g.topics)]
+			dealt++
+			signers.Go(func() error { return topic.AddToBatch(ctx, &batch, message) })
+		}
+		if err := cmp.Or(signers.Wait(), saved()); err != nil {
+			return err
+		}
+		if err := g.router.PublishBatch(&batch); err != nil {
+			return err
 		}
 	}
-	return record.BlockOf(&h), cmp.Or(g.router.PublishBatch(&batch), errUnconfirmed)
+	return nil
 }
 
 func (g *gossipNode) fetch(b record.Block) ([]byte, error) {

@@ -1,12 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,9 @@ import (
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
+	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
 	"github.com/libp2p/go-libp2p/p2p/security/noise"
 	quic "github.com/libp2p/go-libp2p/p2p/transport/quic"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
@@ -23,16 +26,23 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/clock"
 	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
 // newHost returns a libp2p host with no limit on its resources, and no flow control that a block could fill.
-func newHost(private ed25519.PrivateKey, at netip.AddrPort, s *settings) (host.Host, error) {
-	key, _, err := crypto.KeyPairFromStdKey(&private)
-	if err != nil {
+func newHost(m *member) (host.Host, error) {
+	s := m.Settings
+	key, _, errKey := crypto.KeyPairFromStdKey(&m.self().Private)
+	limits, errLimits := flowLimits(m.plan, s.Flow)
+	if err := errors.Join(errKey, errLimits); err != nil {
 		return nil, err
 	}
+	security := func(id protocol.ID, key crypto.PrivKey, muxers []upgrader.StreamMuxer) (limited, error) {
+		t, err := noise.New(id, key, muxers)
+		return limited{t, limits}, err
+	}
 	muxer := *yamux.DefaultTransport
-	muxer.InitialStreamWindowSize = muxer.MaxStreamWindowSize
+	muxer.InitialStreamWindowSize, muxer.MaxStreamWindowSize = 4*block.MaxSize, 4*block.MaxSize
 	muxer.KeepAliveInterval = 15 * time.Second // as QUIC's, which keeps a NAT open
 	muxer.ConnectionWriteTimeout = time.Minute
 	transport := libp2p.Transport(tcp.NewTCPTransport, tcp.DisableReuseport())
@@ -40,8 +50,8 @@ func newHost(private ed25519.PrivateKey, at netip.AddrPort, s *settings) (host.H
 		transport = libp2p.Transport(quic.NewTransport)
 	}
 	return libp2p.New(
-		libp2p.Identity(key), libp2p.ListenAddrs(s.multiaddr(at)), transport,
-		libp2p.Security(noise.ID, noise.New), libp2p.Muxer(yamux.ID, &muxer),
+		libp2p.Identity(key), libp2p.ListenAddrs(s.multiaddr(m.Addresses[m.Node])), transport,
+		libp2p.Security(noise.ID, security), libp2p.Muxer(yamux.ID, &muxer),
 		libp2p.ResourceManager(&network.NullResourceManager{}), libp2p.DisableRelay(), libp2p.DisableMetrics(),
 	)
 }
@@ -62,17 +72,40 @@ func peerOf(n *plan.Node) (peer.ID, error) {
 	return peer.IDFromPublicKey(key)
 }
 
-// dial connects a node to random others that are not behind NAT. It stands in for discovery, which
-// therefore costs gossipsub nothing.
+// servers returns the nodes that may be dialled.
+func (s *settings) servers(p *plan.Plan) []int {
+	return p.Select(func(n *plan.Node) bool { return !n.NAT && (s.Servers == 0 || !s.slow(n.UpMbit)) })
+}
+
+// dialled returns the nodes that one connects to. It stands in for discovery, which
+// therefore costs gossipsub nothing, and knows each node's rate and region.
+func (s *settings) dialled(p *plan.Plan, node int) []int {
+	self := &p.Nodes[node]
+	others := slices.DeleteFunc(s.servers(p), func(other int) bool { return other == node })
+	rand.New(plan.Source(p.Seed, fmt.Sprint("dials of ", node))).Shuffle(len(others), func(i, j int) {
+		others[i], others[j] = others[j], others[i]
+	})
+	count := s.Dials
+	if s.Servers > 0 && s.slow(self.UpMbit) {
+		count = s.Servers
+	}
+	if s.Near && s.slow(self.UpMbit) {
+		rtt := p.Regions[self.Region].RTTMs
+		slices.SortStableFunc(others, func(a, b int) int { return cmp.Compare(rtt[p.Nodes[a].Region], rtt[p.Nodes[b].Region]) })
+	}
+	return others[:min(count, len(others))]
+}
+
+// dial returns once a node has all the connections that it makes. Of two nodes that chose each other only the
+// later one dials: if both did at once, one might never learn the other's topics.
 func dial(ctx context.Context, h host.Host, m *member) error {
-	self := &m.plan.Nodes[m.Node]
-	others := m.plan.Select(func(n *plan.Node) bool { return !n.NAT && n != self })
-	order := rand.New(plan.Source(m.plan.Seed, fmt.Sprint("dials of ", m.Node))).Perm(len(others))
-	failures := make([]error, min(m.Settings.Dials, len(others)))
+	others := slices.DeleteFunc(m.Settings.dialled(m.plan, m.Node), func(other int) bool {
+		return other > m.Node && slices.Contains(m.Settings.dialled(m.plan, other), m.Node)
+	})
+	failures := make([]error, len(others))
 	var dials sync.WaitGroup
-	for i := range failures {
+	for i, other := range others {
 		dials.Go(func() {
-			other := others[order[i]]
 			id, err := peerOf(&m.plan.Nodes[other])
 			far := peer.AddrInfo{ID: id, Addrs: []multiaddr.Multiaddr{m.Settings.multiaddr(m.Addresses[other])}}
 			// The other node may not be listening yet. A forced dial skips libp2p's back-off.

@@ -77,7 +77,7 @@ func follow(ctx context.Context, n *larkcast.Node, m *member) error {
 func (n larkNode) ready() bool { return n.Ready() == nil }
 
 func (n larkNode) publish(ctx context.Context, body []byte) (record.Block, error) {
-	id, err := n.Publish(ctx, larkcast.NextSeq, body)
+	id, err := n.PublishDraft(ctx, larkcast.Draft{Seq: larkcast.NextSeq, Body: body, NoCopy: true})
 	return record.Block(id), err
 }
 

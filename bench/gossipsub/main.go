@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -33,10 +34,11 @@ type commands struct {
 
 type compareCommand struct {
 	Scenario  string   `arg:"" type:"path" help:"Scenario file."`
-	Nodes     int      `default:"100" help:"Nodes, in place of the scenario's."`
+	Nodes     int      `default:"60" help:"Nodes, in place of the scenario's."`
 	Set       []string `sep:"none" placeholder:"KEY=VALUE" help:"Override a key of the scenario, such as seed=2 or duration=30s. Repeatable."`
-	Slow      int      `default:"1" placeholder:"N" help:"Run the network N times slower, so that the machine is not the limit. The times that are printed are N times longer."`
-	Gossipsub []string `sep:"none" default:"best" help:"Changes to the best settings, such as mesh=6,quic=true, or none to skip gossipsub. Each repeat is a run."`
+	Slow      int      `default:"1" placeholder:"N" help:"Run the network N times slower, so that the machine is not the limit. The table divides the times by N again."`
+	Cores     int      `default:"2" placeholder:"N" help:"GOMAXPROCS of each node."`
+	Gossipsub []string `sep:"none" default:"best" help:"The preset best, wide or plain, with any changes, such as plain,mesh=6,quic=true, or none to skip gossipsub. Each repeat is a run."`
 	Larkcast  []string `enum:"striped,classic,none" default:"striped" help:"Larkcast's strategies to run: striped, classic, both with a comma, or none."`
 	Out       string   `type:"path" placeholder:"DIR" help:"Write each run's record, comparison.html, latency.svg and latency.csv to this folder."`
 	Scratch   string   `type:"existingdir" placeholder:"DIR" help:"Where the nodes' stores are made, and removed again. Default: the system's temporary folder."`
@@ -60,7 +62,7 @@ func (c *compareCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	contenders, err := c.contenders()
+	contenders, err := c.contenders(p)
 	if err != nil {
 		return err
 	}
@@ -72,16 +74,18 @@ func (c *compareCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	var results []*check.Result
+	debug.SetGCPercent(400) // this process carries the packets, and is late while it collects
+	var rows []row
 	for i, one := range contenders {
 		fmt.Fprintf(os.Stderr, "running %s for about %v\n", one.Name, settle+p.Warmup+p.End)
 		var r *record.Record
 		var result *check.Result
-		if r, err = (&trial{contender: one, scenario: s, plan: p}).run(ctx, c.Scratch); err == nil {
+		t := &trial{contender: one, scenario: s, plan: p, cores: c.Cores}
+		if r, err = t.run(ctx, c.Scratch); err == nil {
 			result, err = check.Run(p, r)
 		}
 		if err == nil {
-			if results = append(results, result); c.Out != "" {
+			if rows = append(rows, row{result, t.stolen}); c.Out != "" {
 				err = r.Write(filepath.Join(c.Out, fmt.Sprint("run", i+1)))
 			}
 		}
@@ -90,10 +94,10 @@ func (c *compareCommand) Run(ctx context.Context) error {
 			break
 		}
 	}
-	if len(results) == 0 {
+	if len(rows) == 0 {
 		return err
 	}
-	return errors.Join(err, sideBySide(os.Stdout, results...), c.draw(results))
+	return errors.Join(err, sideBySide(os.Stdout, c.Slow, rows...), c.draw(rows))
 }
 
 func (c *compareCommand) plan() (*scenario.Scenario, *plan.Plan, error) {
@@ -110,13 +114,13 @@ func (c *compareCommand) plan() (*scenario.Scenario, *plan.Plan, error) {
 	if s.Nodes > fabric.MaxNodes {
 		return nil, nil, fmt.Errorf("--nodes must be at most %d", fabric.MaxNodes)
 	}
-	if c.Slow < 1 {
-		return nil, nil, errors.New("--slow must be at least 1")
+	if min(c.Slow, c.Cores) < 1 {
+		return nil, nil, errors.New("--slow and --cores must be at least 1")
 	}
 	slowDown(s, c.Slow)
 	p, err := plan.New(s)
 	if err == nil && (len(p.Faults) > 0 || len(s.Events) > 0 || s.Votes.Rate > 0) {
-		err = errors.New("the comparison runs no events, churn or votes: use a scenario such as known-links.toml")
+		err = errors.New("the comparison runs no events, churn or votes: leave them out, as with --set event=[]")
 	}
 	return s, p, err
 }
@@ -139,7 +143,7 @@ func slowDown(s *scenario.Scenario, n int) {
 	}
 }
 
-func (c *compareCommand) contenders() (all []contender, _ error) {
+func (c *compareCommand) contenders(p *plan.Plan) (all []contender, _ error) {
 	for _, changes := range c.Gossipsub {
 		if changes == "none" {
 			continue
@@ -149,6 +153,9 @@ func (c *compareCommand) contenders() (all []contender, _ error) {
 			return nil, fmt.Errorf("--gossipsub %q: %w", changes, err)
 		}
 		s.HeartbeatMs, s.SlowMbit = s.HeartbeatMs*c.Slow, s.SlowMbit/float64(c.Slow)
+		if s.Servers > 0 && len(s.servers(p)) == 0 {
+			return nil, fmt.Errorf("--gossipsub %q: no node is a server: lower slow_mbit, or use plain", changes)
+		}
 		name := gossipName
 		if changes != "best" {
 			name += " " + changes
@@ -166,9 +173,13 @@ func (c *compareCommand) contenders() (all []contender, _ error) {
 	return all, nil
 }
 
-func (c *compareCommand) draw(results []*check.Result) error {
+func (c *compareCommand) draw(rows []row) error {
 	if c.Out == "" {
 		return nil
+	}
+	var results []*check.Result
+	for _, r := range rows {
+		results = append(results, r.Result)
 	}
 	for name, write := range map[string]func(io.Writer, ...*check.Result) error{
 		"comparison.html": report.HTML, "latency.svg": report.SVG, "latency.csv": curves,

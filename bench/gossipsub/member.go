@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/netip"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -86,6 +87,7 @@ func serve(ctx context.Context, control io.Reader, reports io.Writer) error {
 	start := startLarkcast
 	if m.Settings != nil {
 		start = startGossip
+		debug.SetGCPercent(m.Settings.GOGC) // it allocates each message anew, and memory is not what is compared
 	}
 	n, err := start(ctx, m)
 	if err != nil {

@@ -13,15 +13,21 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/check"
 )
 
-// sideBySide prints a row for each result. The last five columns show whether the machine, the fabric
-// or a node's own queues held a run back.
-func sideBySide(w io.Writer, results ...*check.Result) error {
+// row is one run's figures.
+type row struct {
+	*check.Result
+	stolen float64 // in processors
+}
+
+// sideBySide prints a row for each result, with the latencies divided by slow. The last six columns show whether
+// the machine, the fabric or a node's own queues held a run back.
+func sideBySide(w io.Writer, slow int, results ...row) error {
 	var text bytes.Buffer
-	first := results[0]
-	fmt.Fprintf(&text, "%q: %d real processes, seed %d, %d blocks, floor p95 %.3f s\n",
-		first.Scenario, first.Nodes, first.Seed, first.Blocks, first.Latency.FloorP95)
+	first, by := results[0], check.Seconds(slow)
+	fmt.Fprintf(&text, "%q: %d real processes, seed %d, %d blocks, slow %d, floor p95 %.3f s\n",
+		first.Scenario, first.Nodes, first.Seed, first.Blocks, slow, first.Latency.FloorP95/by)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\tp50 s\tp95 s\tp99 s\tmissed\tupload\tCPU ms\tbusy p95\tlate p99\tlost\tdrops")
+	fmt.Fprintln(table, "\tp50 s\tp95 s\tp99 s\tmissed\tupload\tCPU ms\tbusy p95\tstolen\tlate p99\tlost\tdrops")
 	for _, r := range results {
 		var drops uint64
 		for name, count := range r.Counters {
@@ -30,8 +36,8 @@ func sideBySide(w io.Writer, results ...*check.Result) error {
 			}
 		}
 		l, host := &r.Latency, r.HostLoad
-		fmt.Fprintf(table, "%s\t%.3f\t%.3f\t%.3f\t%d\t%.2f\t%.0f\t%.0f%%\t%.0f ms\t%.2g%%\t%d\n", r.Strategy, l.P50, l.P95, l.P99,
-			r.Missed, r.Upload.Mean, r.Cost.CPUMsPerNodeBlock, 100*host.BusyP95, 1000*host.LateP99, 100*host.Lost, drops)
+		fmt.Fprintf(table, "%s\t%.3f\t%.3f\t%.3f\t%d\t%.2f\t%.0f\t%.0f%%\t%.1f\t%.0f ms\t%.2g%%\t%d\n", r.Strategy, l.P50/by, l.P95/by, l.P99/by,
+			r.Missed, r.Upload.Mean, r.Cost.CPUMsPerNodeBlock, 100*host.BusyP95, r.stolen, 1000*host.LateP99, 100*host.Lost, drops)
 	}
 	if err := table.Flush(); err != nil {
 		return err

@@ -25,8 +25,6 @@ import (
 
 const (
 	nodePort = 7400
-	// processors is each node's GOMAXPROCS, as in the lab.
-	processors = 2
 	// patience bounds the wait for all nodes to be ready, and that for their records.
 	patience = time.Minute
 	// settle lets meshes and tables form between the last node's readiness and the warm-up.
@@ -42,8 +40,10 @@ type trial struct {
 	contender
 	scenario *scenario.Scenario
 	plan     *plan.Plan
+	cores    int
 	children []*child
 	fabric   *fabric.Fabric
+	stolen   float64 // processors that the machine's host kept from it, on average
 }
 
 type child struct {
@@ -97,7 +97,7 @@ func (t *trial) start(ctx context.Context) error {
 	var devices []io.ReadWriteCloser
 	for i := range t.plan.Nodes {
 		program := exec.CommandContext(ctx, self, "node")
-		program.Env, program.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", processors)), os.Stderr
+		program.Env, program.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", t.cores)), os.Stderr
 		control, errIn := program.StdinPipe()
 		reports, errOut := program.StdoutPipe()
 		var device io.ReadWriteCloser
@@ -147,6 +147,7 @@ func (t *trial) measure(ctx context.Context, origin time.Time) (*record.Record, 
 	clock.Sleep(ctx, time.Until(origin))
 	t.fabric.Take()
 	var busy []float32
+	first, errFirst := cpu.Times(false)
 	for time.Since(origin) < t.plan.End-busyEvery/2 && ctx.Err() == nil {
 		percent, err := cpu.Percent(busyEvery, false)
 		if err != nil {
@@ -158,8 +159,12 @@ func (t *trial) measure(ctx context.Context, origin time.Time) (*record.Record, 
 		}
 	}
 	traffic, load := t.fabric.Take()
-	load.Busy = busy
-	err := t.each(ctx, into(after), func(i int, c *child) error {
+	last, err := cpu.Times(false)
+	if err := errors.Join(errFirst, err); err != nil {
+		return nil, err
+	}
+	load.Busy, t.stolen = busy, (last[0].Steal-first[0].Steal)/time.Since(origin).Seconds()
+	err = t.each(ctx, into(after), func(i int, c *child) error {
 		n := new(record.Node)
 		err := c.answers.Decode(n)
 		n.Traffic, n.Cost.CPU, n.Cost.Memory = traffic[i], after[i].cpu-before[i].cpu, after[i].memory

@@ -238,6 +238,7 @@ Older pages keep [the words of their day](once-each.md#words). [Bugs](#bugs) hav
 | [late-on-fresh-seeds](late-on-fresh-seeds.md) | the catch-up targets on fresh seeds, why a return to the wide chain overflows, and the sums behind the known issues |
 | [sweeps-after-the-redesign](sweeps-after-the-redesign.md) | four regressions, the causes of late confirmations, and why a greedy producer's burst delays starts |
 | [final-sweeps](final-sweeps.md) | fresh schedules on the final code, and the causes and rates of their failures |
+| [fresh-schedules](fresh-schedules.md) | 7,500 fresh schedules and the features together: each failure's cause, three fixes, and the checker's errors |
 | [seeds-that-moved](seeds-that-moved.md) | a newcomer that hid a lag, and the fixed seeds that the last changes of timing moved |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | what the seventh release's fixes cost on real nodes |
 | [marginal-schedules](marginal-schedules.md) | the causes of late blocks and starts in random schedules: five fixed, and the common ones that are left |
@@ -298,6 +299,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `sustained-rate-switches` | `54797c30` | [sustained-rate](sustained-rate.md) |
 | `claim-by-lag`, `wait-for-the-slowest` | `8283eae6` | [overload](overload.md) |
 | `catch-up-under-a-guard` | `cdfad283` | [catch-up-trips-a-known-guard](bugs/catch-up-trips-a-known-guard.md) |
+| `brief-pause-covers-one-start`, `top-ups-of-an-only-relay` | `db7425c5` | [fresh-schedules](fresh-schedules.md) |
 | `refute-a-jam` | `5b9430a5` | [jitter-and-a-partition-look-like-a-jam](bugs/jitter-and-a-partition-look-like-a-jam.md) |
 | `await-the-seal` | `d704a913` | [joiner-takes-blocks-before-the-seal](bugs/joiner-takes-blocks-before-the-seal.md) |
 | `cometbft-txrate` | `5ff9c6ab` | [cometbft-stamps](cometbft-stamps.md#winning-it-back) |

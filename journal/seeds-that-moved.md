@@ -42,5 +42,5 @@ These mix votes, firewalls, trusted nodes and header versions. None showed a los
 
 | schedules | fail |
 | --- | --- |
-| 80 with streamed blocks, from 401000000 | 3, not traced. In `401000042vrlstxu` and `401000077vrlstxu` the few relays upload 4.3 and 5.9 sizes for 3. In `401000005vrlstxu` a node is ready late, and casts are refused. |
+| 80 with streamed blocks, from 401000000 | 3, [since traced](fresh-schedules.md#features-together). In `401000042vrlstxu` and `401000077vrlstxu` the few relays upload 4.3 and 5.9 sizes for 3. In `401000005vrlstxu` a node is ready late, and casts are refused. |
 | 12 with wide blocks, from 403000000 | 0 |

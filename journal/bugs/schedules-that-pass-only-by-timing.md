@@ -21,3 +21,5 @@ The block still took 21 to 23 s, since the other relays' first stripes come too.
 
 **Tests.** `TestSchedulesThatPassOnlyByTimingAreAllInTime` and `TestSchedulesThatAreStillOpen`.
 Once 2034 and 17790fb were fixed, the other nine of the first test passed by timing. It now has 92000053f too, which is still late, so that it shows the bug.
+
+**Later.** These seeds were [replayed and sorted by cause](../fresh-schedules.md#the-older-seeds), and `TestOpenCauses` has taken them over.

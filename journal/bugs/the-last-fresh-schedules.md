@@ -34,6 +34,7 @@ Asking the contact that last *answered* should end 181003433. It would keep a no
 | 181200860v | 2 casts of 70 | A one-way partition leaves a voter with one peer that acknowledges, and that one is behind NAT. Its handoffs to the others go unanswered, so two casts wait 2 s for credit and are refused. The votes could not have spread, but with one confirmation the checker sees no cause. |
 
 **Test.** `TestFreshSchedulesWithCausesOfTheirOwnKeepEveryPromise`, with `-long`, is expected to fail. It has the seeds that are not marked as known, apart from the checker's error.
+They were [later sorted by cause](../fresh-schedules.md#the-older-seeds), into `TestOpenCauses`.
 
 ## The sweep by kind
 

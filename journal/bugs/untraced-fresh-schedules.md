@@ -13,3 +13,5 @@
 | A producer pushes 3.6 block sizes where 3 are allowed. | 191500041s |
 
 **Test.** `TestUntracedSchedulesKeepEveryPromise` replays the third row, and is expected to fail. Any change of timing decides anew which of its seeds do.
+
+**Later.** These seeds were [replayed and sorted by cause](../fresh-schedules.md#the-older-seeds), and `TestOpenCauses` has taken them over.

@@ -1,6 +1,8 @@
 package faults_test
 
 import (
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -37,38 +39,47 @@ func someFail(t *testing.T, names []string, known func(check.Rule) bool, violati
 
 func isSlow(r check.Rule) bool { return r.Kind() == check.Slow }
 
-// Each of these has been late, and no fix was made for it. journal/bugs/schedules-that-pass-only-by-timing.md has the causes.
-func TestSchedulesThatPassOnlyByTimingAreAllInTime(t *testing.T) {
-	onlyIfLong(t)
-	names := []string{"35044a", "81h", "139h", "5001109f", "72000645f", "72000930f", "99300450f", "99300774f", "99300897f", "210200f"}
-	someFail(t, append(names, closeCalls...), isSlow, func(t *testing.T, name string) []check.Violation {
-		return counted(run(t, named(name)[0].draw()))
-	})
+// openCauses has the schedules behind each row of "Found by random faults" in docs/known-issues.md, and the rules that they break.
+// Timing decides which of a cause's seeds fail. If none does, that is no fix: find another.
+var openCauses = []struct {
+	name, seeds string
+	rules       []check.Rule
+}{
+	{"slow-downlink", "92000053f 77300033f 501600072fm 99300677f 77300016f 72000645f 99300774f 5001109f", slow},
+	{"slow-holder", "210200f 50379f 25000314fs 17790fb 72000930f", slow},
+	{"slow-disk", "181001007", slow},
+	{"unknown-address", "501100477f", slow},
+	{"holder-without-udp", "502100009vrlstxuw 502000084vrlstxu", slow},
+	{"one-relay", "501000950 504000157n 191001275 191200531v", slow},
+	{"greedy-burst", "142000628f 3094f", slow},
+	{"unserved-block", "191101354f 191100273f 168u 2028", slow},
+	{"published-again", "501100539f 61000320f", slow},
+	{"briefly-unready", "501004028 181100555f 401000005vrlstxu 171000858", []check.Rule{check.ReadyLate, check.VotesRefused}},
+	{"one-listener", "191200515vu 191200846v 191200515v 181200860v 181003433 181003613", []check.Rule{check.ReadyLate, check.VotesRefused}},
+	{"wrong-clocks", "191200245v 1086vrlu", []check.Rule{check.VotesRefused}},
+	{"udp-lost", "1027vrlu", []check.Rule{check.VotesRefused}},
+	{"forgotten-hints", "191500041s 502000064vrlstxu", []check.Rule{check.ProducerBound, check.RelayMean}},
+	{"members-gone", "181002872 501500131s", mean},
+	{"only-relay", "501100315f 1061vrlu 502000238vrlstxu", mean},
+	{"relays-on-tcp", "401000042vrlstxu 401000077vrlstxu 502000018vrlstxu 82u 2013tu", mean},
+	{"called-by-tcp", "502000013vrlstxu", mean},
+	{"checker", "501000323 501001933 501003548 501004535 501400023h 501200339vrl 501003915 191400022h", slow},
 }
 
-// Each has a cause that no other seed stands for. See journal/bugs/the-last-fresh-schedules.md.
-func TestFreshSchedulesWithCausesOfTheirOwnKeepEveryPromise(t *testing.T) {
-	onlyIfLong(t)
-	names := []string{"181003433", "181003613", "181100555f", "181001007", "181002872", "181200860v"}
-	known := func(r check.Rule) bool { return isSlow(r) || r == check.RelayMean || r == check.VotesRefused }
-	someFail(t, names, known, func(t *testing.T, name string) []check.Violation {
-		return counted(run(t, named(name)[0].draw()))
-	})
-}
+var (
+	slow = []check.Rule{check.Late, check.ConfirmedLate, check.ReadyLate}
+	mean = []check.Rule{check.RelayMean}
+)
 
-// See journal/tcp.md.
-func TestSchedulesWithFirewallsThatAreStillOpen(t *testing.T) {
+func TestOpenCauses(t *testing.T) {
 	onlyIfLong(t)
-	known := func(r check.Rule) bool { return isSlow(r) || r == check.RelayMean || r == check.VotesRefused }
-	someFail(t, []string{"82u", "2013tu", "1061vrlu", "1027vrlu", "168u", "1086vrlu"}, known, func(t *testing.T, name string) []check.Violation {
-		return counted(run(t, named(name)[0].draw()))
-	})
-}
-
-// See journal/bugs/untraced-fresh-schedules.md.
-func TestUntracedSchedulesKeepEveryPromise(t *testing.T) {
-	names := []string{"191200245v", "191200515v", "191200515vu", "191200846v"}
-	someFail(t, names, func(r check.Rule) bool { return r == check.VotesRefused }, func(t *testing.T, name string) []check.Violation {
-		return counted(run(t, named(name)[0].draw()))
-	})
+	for _, cause := range openCauses {
+		t.Run(cause.name, func(t *testing.T) {
+			t.Parallel()
+			known := func(r check.Rule) bool { return slices.Contains(cause.rules, r) }
+			someFail(t, strings.Fields(cause.seeds), known, func(t *testing.T, name string) []check.Violation {
+				return counted(run(t, named(name)[0].draw()))
+			})
+		})
+	}
 }

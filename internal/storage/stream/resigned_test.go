@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -121,5 +122,30 @@ func TestAForkThatOnlyASaltedNameCouldShowComesWithItsHeaders(t *testing.T) {
 		if r.resume(s); !r.got[st.After(other[odd-1])] {
 			t.Errorf("with a switch at %d, the other block %d never comes", back, odd)
 		}
+	}
+}
+
+func TestAHoleAmongBytesThatAreSignedAgainInAnotherHeaderVersionIsNoFork(t *testing.T) {
+	knownbug.Expect(t, "holes make blocks come again")
+	const taken, lostFrom = 32, 9
+	needless := 0
+	for held := uint64(lostFrom); held < taken-1; held++ {
+		for beyond := held + 2; beyond <= taken+1; beyond++ {
+			r := readerOf(t, nil)
+			r.drain(stream.Follow(saltingStore(t, true, switching(taken, 0)), nil))
+			again := switching(taken+1, 0, lostFrom)
+			s := saltingStore(t, true, append(again[:held:held], again[beyond-1]))
+			r.resume(s)
+			st.Save(t, s, 0, slices.Concat(again[held:beyond-1], again[beyond:])...)
+			if r.resume(s); len(r.got) != len(again) {
+				t.Fatalf("with %d and %d held, the reader has %d of %d blocks", held, beyond, len(r.got), len(again))
+			}
+			if r.repeats > 0 {
+				needless++
+			}
+		}
+	}
+	if needless > 0 {
+		t.Errorf("%d holes make blocks come again", needless)
 	}
 }

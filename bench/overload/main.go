@@ -31,7 +31,7 @@ var (
 	stopped   = flag.Float64("slow", 0, "the share of the time for which the last node but one is stopped")
 	parent    = flag.String("dir", "/dev/shm", "where the nodes store")
 	firstPort = flag.Int("port", 22000, "")
-	profiles  = flag.String("profiles", "", "a folder for each node's profiles and last status")
+	profiles  = flag.String("profiles", "", "a folder for each node's profiles and status, at the end or with -every for each line")
 	counters  = flag.Bool("counters", false, "print the nodes' counters after each run, and with -every those of the node that is furthest behind")
 	nodeIndex = flag.Int("node", -1, "set by the command itself, for a node")
 )

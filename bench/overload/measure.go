@@ -48,11 +48,7 @@ func measure(rate float64) (err error) {
 	work.Go(func() error { return l.nodes[len(l.nodes)-2].stutter(until) })
 	for _, n := range l.nodes {
 		if *profiles != "" {
-			work.Go(func() error {
-				time.Sleep(time.Until(counted))
-				return errors.Join(n.download(fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(1, time.Until(until)/time.Second)), "cpu"),
-					n.download("/debug/pprof/heap", "heap"), n.download("/v1/status", "json"))
-			})
+			work.Go(func() error { return n.profile(counted, until) })
 		}
 	}
 	if err := work.Wait(); err != nil {

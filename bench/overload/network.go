@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/ed25519"
@@ -200,13 +201,24 @@ func punch(path string, size int64) error {
 	return errors.Join(unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, size+1<<20), f.Close())
 }
 
+// profile takes the node's profiles and its status, once or for each line that is printed.
+func (n *node) profile(from, until time.Time) (err error) {
+	time.Sleep(time.Until(from))
+	for i := 0; err == nil && (i == 0 || time.Until(until) >= max(*every, time.Second)); i++ {
+		seconds := max(1, cmp.Or(*every, time.Until(until))/time.Second)
+		err = errors.Join(n.download(fmt.Sprintf("/debug/pprof/profile?seconds=%d", seconds), i, "cpu"),
+			n.download("/debug/pprof/heap", i, "heap"), n.download("/v1/status", i, "json"))
+	}
+	return err
+}
+
 // download writes the answer to a request into the folder of profiles.
-func (n *node) download(path, name string) error {
+func (n *node) download(path string, interval int, kind string) error {
 	answer, err := n.http.Get("http://node" + path)
 	if err != nil {
 		return err
 	}
 	defer answer.Body.Close()
 	content, err := io.ReadAll(answer.Body)
-	return errors.Join(err, os.WriteFile(filepath.Join(*profiles, filepath.Base(n.dir)+"."+name), content, 0o644))
+	return errors.Join(err, os.WriteFile(filepath.Join(*profiles, fmt.Sprintf("node%s-%d.%s", filepath.Base(n.dir), interval, kind)), content, 0o644))
 }

@@ -65,7 +65,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	if c.Processors > 0 { // the process is nothing but a node
 		useHugePages()
 	}
-	limitMemory(c.Memory, 0)
+	limitMemory(c.Memory, 0, 0)
 	governor := newGovernor(c.Processors)
 	log := c.Node.Logger
 	file := watchNetworkFile(c.Node.NetworkFile, log)
@@ -106,7 +106,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		case now := <-beat.Next(watchEvery):
 			status, _ := node.Status() // it fails only once the node has stopped
 			governor.adjust(now, CPUTime(), status.Votes.Starved)
-			limitMemory(c.Memory, status.Pool.Bytes)
+			limitMemory(c.Memory, status.Pool.Bytes, status.Disk.Blocks)
 			file.poll()
 		}
 	}

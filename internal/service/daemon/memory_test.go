@@ -12,7 +12,7 @@ func TestTheLimitOnMemoryRisesOnlyWithWhatIsInUse(t *testing.T) {
 	const least = 64 << 20
 	limit := func() int64 {
 		runtime.GC()
-		limitMemory(least, 0)
+		limitMemory(least, 0, 0)
 		return debug.SetMemoryLimit(-1)
 	}
 	held := make([]byte, 2*least)
@@ -34,20 +34,41 @@ func TestGarbageAloneTakesNoNodeOverItsStatedMemory(t *testing.T) {
 	}
 }
 
+// Each collection follows the whole index, so a block costs the same only while the garbage between two grows with it.
+func TestTheRoomForGarbageGrowsWithTheIndex(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	const least, step = 64 << 20, 100_000
+	var index []*[480]byte
+	for range 3 {
+		for range step {
+			index = append(index, new([480]byte))
+		}
+		runtime.GC()
+		limitMemory(least, 0, len(index))
+		heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+		metrics.Read(heap)
+		if live, goal := heap[0].Value.Uint64(), heap[1].Value.Uint64(); goal < live+uint64(len(index))*480*3/4 {
+			t.Errorf("%d blocks take %d MiB, and the heap may grow only to %d", len(index), live>>20, goal>>20)
+		}
+	}
+	runtime.KeepAlive(index)
+}
+
 func TestAPoolDoesNotDrawItsOwnSizeInGarbage(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	const size = 128 << 20
 	pool := make([]byte, size)
 	runtime.GC()
-	limitMemory(Memory, size)
+	limitMemory(Memory, size, 0)
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	metrics.Read(heap)
 	if live, goal := heap[0].Value.Uint64(), heap[1].Value.Uint64(); goal > 2*(live-size)+size*5/4 {
 		t.Errorf("with %d MiB in use, the heap may grow to %d", live>>20, goal>>20)
 	}
 	runtime.KeepAlive(pool)
-	if limitMemory(Memory, 0); debug.SetGCPercent(100) != 100 {
+	if limitMemory(Memory, 0, 0); debug.SetGCPercent(100) != 100 {
 		t.Error("the collector stays eager after the pool has emptied")
 	}
 }

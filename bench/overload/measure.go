@@ -58,10 +58,12 @@ func measure(rate float64) (err error) {
 	for end := time.Now().Add(draining); blocks+votes > 0 && time.Now().Before(end); blocks, votes = l.missing() {
 		time.Sleep(lookEvery)
 	}
+	drained := time.Since(until)
 	summary := l.describe(slices.DeleteFunc(looks, func(k look) bool { return k.at.Before(counted) }))
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	fmt.Printf("offered %g: %s; votes: %d refused, %d lost, slowest %d ms\n", rate, summary, l.votesBusy, votes, l.slowestVote.Milliseconds())
+	fmt.Printf("offered %g: %s; votes: %d refused, %d lost, slowest %d ms; done %.0f s after the load\n",
+		rate, summary, l.votesBusy, votes, l.slowestVote.Milliseconds(), drained.Seconds())
 	if *counters {
 		l.printCounters(ctx)
 	}

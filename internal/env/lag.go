@@ -25,6 +25,8 @@ type lagMeter struct {
 	seconds [lagSeconds]delay
 	// stall is the longest recent delay, before fastestRise is applied.
 	stall delay
+	// swampedUntil is lagSeconds after the last NoteSwamped.
+	swampedUntil Time
 }
 
 type delay struct {
@@ -42,6 +44,12 @@ func (e *Env) Lag() (lag time.Duration) {
 	}
 	return lag
 }
+
+// NoteSwamped says that a turn has read a whole buffer of datagrams, and more were waiting.
+func (e *Env) NoteSwamped() { e.lag.swampedUntil = e.now + lagSeconds*time.Second }
+
+// Swamped reports whether datagrams have lately come faster than the owner could read them. A single stall does not count.
+func (e *Env) Swamped() bool { return e.now < e.lag.swampedUntil && e.Lag() > 0 }
 
 // The work that Throttle allows is halved at a lag of halvingLag, and is never under one part in deepestThrottle.
 const halvingLag, deepestThrottle = 5 * time.Millisecond, 16

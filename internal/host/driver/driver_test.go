@@ -153,6 +153,31 @@ func TestAFloodLetsCallsInAndLosesNothingThatTheSocketKept(t *testing.T) {
 	})
 }
 
+func TestOnlyANodeThatLagsAndLeavesDatagramsUnreadIsSwamped(t *testing.T) {
+	for _, c := range []struct {
+		stalls, datagrams int
+		want              bool
+	}{{3, 2 * maxIncoming, true}, {3, maxIncoming / 2, false}, {1, 2 * maxIncoming, false}} {
+		scenario(t, func(t *testing.T, r *rig) {
+			for range c.stalls {
+				r.do(t, func() { r.Env.After(time.Millisecond, func() {}); time.Sleep(100 * time.Millisecond) })
+				synctest.Wait()
+			}
+			r.do(t, func() {
+				for range c.datagrams {
+					r.Put(wire.Datagram{Size: 1, Bytes: []byte("x")})
+				}
+			})
+			synctest.Wait()
+			r.do(t, func() {
+				if r.Env.Swamped() != c.want {
+					t.Errorf("after %d stalls and %d datagrams, swamped is %v", c.stalls, c.datagrams, !c.want)
+				}
+			})
+		})
+	}
+}
+
 func TestALongTurnSendsAndRunsCallsBetweenItsReadsButFiresNoTimer(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		const size = 1<<10 - wire.IPOverhead

@@ -26,6 +26,8 @@ const (
 	maxUndelivered = 8
 	// maxSiblings bounds the headers awaited for one number.
 	maxSiblings = 2 * store.MaxVersions
+	// largestShed bounds the blocks that a swamped node sheds. Larger ones fill whole turns on a node that keeps up, and cost peers more to serve.
+	largestShed = 64 << 10
 )
 
 // Admit implements bulk.Owner.
@@ -79,6 +81,9 @@ func (ws *Wants) judge(h *block.Header, age, downtime time.Duration, pushed bool
 	if pushed && l.Closed() {
 		return nil, ws.refuse("drop_block_retired") // it is fetched if it may be
 	}
+	if pushed && ws.sheds(l, h) {
+		return nil, ws.refuse("drop_block_behind_gap") // it is fetched in its turn
+	}
 	anyVerdict := ws.needsRejected(h) || ws.versions.asked(h)
 	if ws.staysRejected(l, h, ref, now) && !anyVerdict {
 		if h.Seq < l.Base && !l.Passed(h.Seq) && !slices.ContainsFunc(ws.validation.rejected[l.Key], h.SameBlock) && ws.node.Genuine(h) {
@@ -128,6 +133,18 @@ func (ws *Wants) judge(h *block.Header, age, downtime time.Duration, pushed bool
 		ws.proceed(w)
 	}
 	return w, spread.Wanted
+}
+
+// sheds reports whether a node that cannot take every push does without this one, since no stream could reach it. Its socket would else
+// choose at random, and soon leave a gap in every stream. So the keys that have none keep their pushes, and the others are pulled in order.
+// A ready node sheds nothing: pulls cost more than pushes, so it might never catch up. And one header above a gap is always taken,
+// as the proof that the node is behind. See journal/swamped.md.
+func (ws *Wants) sheds(l *log.Log, h *block.Header) bool {
+	if h.Size > largestShed || l.Top <= l.Through || ws.node.Sync.Phase() != log.Behind || !ws.node.Env.Swamped() {
+		return false
+	}
+	awaited, _ := ws.Between(l, l.Through+1, h.Seq-1)
+	return h.Seq > l.Held()+uint64(len(awaited))+1
 }
 
 // greatestAge bounds the age of a block that is news to a ready node, by what the node has seen itself:

@@ -173,6 +173,8 @@ Older pages keep [the words of their day](once-each.md#words). [Bugs](#bugs) hav
 | [behind](behind.md) | why a node that is short of processors stays behind: one job a turn, and gaps in every stream |
 | [slow-syncs](slow-syncs.md) | from 13 to 21 MB a second where each sync takes 0.4 s |
 | [laggards](laggards.md) | pausing an overloaded network for nodes that are a little slower, and ten minutes at twice the capacity |
+| [swamped](swamped.md) | which pushes a node does without when it is too slow for all of them |
+| [collector-and-index](collector-and-index.md) | why small blocks cost more with every minute, and memory as the price of the cure |
 | [ends-under-load](ends-under-load.md) | a queue for uploads, events that are encoded once, and what the command and a producer still cost |
 | [starved-sole-holder](starved-sole-holder.md) | why the only holder of a block sent a hundredth of its link while it was short of processors |
 | [publish-window](publish-window.md) | blocks that wait their turn, and making overload reach the caller |
@@ -295,6 +297,8 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `pushes-in-order` | `be87c88f` | [behind](behind.md) |
 | `unpromised-requests` | `54797c30` | [starved-sole-holder](starved-sole-holder.md) |
 | `pauses-of-its-own` | `cbe0edd5` | [laggards](laggards.md) |
+| `shedding-switches` | `faa65828` | [swamped](swamped.md) |
+| `search-from-the-top` | `faa65828` | [collector-and-index](collector-and-index.md) |
 | `push-at-peak-switches` | `ef39df1e` | [earlier-repair](earlier-repair.md), [slow-machines](slow-machines.md) |
 | `sustained-rate-switches` | `54797c30` | [sustained-rate](sustained-rate.md) |
 | `claim-by-lag`, `wait-for-the-slowest` | `8283eae6` | [overload](overload.md) |

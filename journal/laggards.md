@@ -59,6 +59,8 @@ In that test a node keeps up at 85% of the speed and not at 78%, since the major
 
 ## What stands in the way
 
+Both were taken up later, in [swamped](swamped.md) and [collector-and-index](collector-and-index.md).
+
 - **A node at under about two thirds of the speed** still stops delivering while the load lasts. The others go on. Among six nodes on three cores, one that was stopped for 70% of the time delivered 42 blocks a second,
   and 343 if it [refused pushes behind a gap](alternatives/pushes-in-order.patch). That patch is still out: where all nodes lag, one reordered block would turn a key's pushes into pulls, and that was not tried.
   The cure is for such a node to stop its pushes and pull ranges of blocks, which changes the wire.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -38,22 +39,75 @@ func publishAsTold(ctx context.Context, m *nodetest.Member, size int) (refusals 
 func TestSmallerBlocksDoNotKeepALargeOneOverTheRateLimit(t *testing.T) {
 	t.Parallel()
 	nodetest.Virtual(t, func(t *testing.T) {
-		m := rated(t, 1<<20)
-		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-		var small sync.WaitGroup
-		defer small.Wait()
-		defer cancel()
-		for range 2 {
-			small.Go(func() {
-				for ctx.Err() == nil {
-					_, _ = publishAsTold(ctx, m, 200<<10)
-				}
-			})
-		}
-		for range 2 {
-			if refusals, err := publishAsTold(ctx, m, 2<<20); err != nil {
-				t.Fatalf("after %d refusals: %v", refusals, err)
+		amidSmallerBlocks(t, rated(t, 1<<20), 2<<20, 200<<10)
+	})
+}
+
+// amidSmallerBlocks publishes two large blocks, while two other callers keep the key over its rate.
+func amidSmallerBlocks(t *testing.T, m *nodetest.Member, large, small int) {
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	var others sync.WaitGroup
+	defer others.Wait()
+	defer cancel()
+	for range 2 {
+		others.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = publishAsTold(ctx, m, small)
 			}
+		})
+	}
+	for range 2 {
+		if refusals, err := publishAsTold(ctx, m, large); err != nil {
+			t.Fatalf("the large block was kept out, after %d refusals: %v", refusals, err)
+		}
+	}
+}
+
+// wideWithKeys returns a node that signs for so many keys. They may publish blocks of the largest size, and 8 MiB a second.
+func wideWithKeys(t *testing.T, keys int) *nodetest.Member {
+	net := nodetest.New(t, 1)
+	for _, signer := range net.ListProducers(keys - 1) {
+		net.Members[0].Config.Signers = append(net.Members[0].Config.Signers, signer)
+	}
+	net.Network.MaxBlockBytes, net.Network.Limits.BlockBytesPerSecond = larkcast.MaxBlockSize, 8<<20
+	net.Write()
+	return net.StartAll()[0]
+}
+
+func TestSmallerBlocksDoNotKeepAWideOneOverTheRateLimit(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) { amidSmallerBlocks(t, wideWithKeys(t, 1), larkcast.MaxBlockSize, 2<<20) })
+}
+
+func TestSmallerBlocksDoNotKeepAWideOneOverTheRateLimitBesideAnotherKey(t *testing.T) {
+	knownbug.Expect(t, "the large block was kept out")
+	nodetest.Virtual(t, func(t *testing.T) { amidSmallerBlocks(t, wideWithKeys(t, 2), larkcast.MaxBlockSize, 2<<20) })
+}
+
+func TestADraftThatWaitsForTheRateGoesOnceTheLimitIsRaised(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 1)
+		net.Network.Limits.BlockBytesPerSecond = 100 << 10
+		net.Write()
+		m := net.StartAll()[0]
+		m.MustPublish(nodetest.Random(16 << 20))
+		d, began := larkcast.Draft{Body: nodetest.Random(8 << 20), Patience: time.Hour}, time.Now()
+		if _, err := m.PublishDraft(t.Context(), d); !errors.Is(err, larkcast.ErrBusy) {
+			t.Fatal(err)
+		}
+		var operator sync.WaitGroup
+		defer operator.Wait()
+		operator.Go(func() {
+			time.Sleep(time.Second)
+			net.Network.Limits.BlockBytesPerSecond = 32 << 20
+			net.Write()
+			if err := m.Reload(); err != nil {
+				t.Error(err)
+			}
+		})
+		if _, err := m.PublishDraft(t.Context(), d); err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("it took %v: %v", time.Since(began), err)
 		}
 	})
 }

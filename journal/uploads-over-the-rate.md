@@ -45,10 +45,35 @@ demanding room for the largest block from all, and reserving room for whoever wa
 Only the rate of bytes makes drafts wait. The rate of blocks favours no size.
 
 **What it costs.** The first version let one key's waiters fill the queue of 64 MiB, and 19 of another key's 20 small drafts were refused. They now count only against keys that are over their rates, so in Go each such key can have that much waiting.
-Over HTTP they still hold memory for uploads. Beside three greedy uploaders, another key's blocks of 20 MiB took 0.1 to 0.9 s before and 0.1 to 1.8 s after, at the default rate.
-At 4 MiB a second they took 0.3 to 0.8 s before. After, one took 5.7 s and one got 429. That is a [known issue](../docs/known-issues.md#disk-and-memory). Its blocks of 100 KB did not wait.
+Over HTTP they still held memory for uploads. Beside three greedy uploaders, another key's blocks of 20 MiB took 0.1 to 0.9 s before and 0.1 to 1.8 s after, at the default rate.
+At 4 MiB a second they took 0.3 to 0.8 s before. After, one took 5.7 s and one got 429. [A cap](#beside-another-key) ended that. Its blocks of 100 KB did not wait.
 
 A full queue still refuses large drafts sooner. With only plain uploaders, one run took 14 of 25 of 32 MiB and 49 of 50 of 8 MiB, which is about half of the bytes each.
+
+## Beside another key
+
+A second model took up that cost. The API has 96 MiB, and a body gets at most half of what is free. So another key's block of 32 MiB needs all waiters to hold at most 32 MiB, and one of 16 MiB at most 64.
+That is now their cap, on a node that signs for several listed producers. One key at the default `max_block_bytes` could not queue more anyway.
+
+Three runs of 18 s for each row, on two real nodes with a signer. The other key published 20 MiB every few seconds.
+
+| the greedy key | cap | its blocks of 32 MiB that got 200 | of 8 MiB | the other key's publishes |
+| --- | --- | --- | --- | --- |
+| three callers of 32 MiB, at 4 MiB a second | no | 3, 3, 3 | | 3.1 to 3.3 s, and in each run one of two got 429 after 6 s |
+| | yes | 3, 3, 3 | | 0.1 to 0.2 s |
+| two of 32 MiB and three of 8, at 32 MiB a second | no | 12, 12, 11 | 39, 38, 40 | 0.1 to 1.1 s |
+| | yes | 2, 3, 2 | 79, 74, 79 | 0.1 to 0.3 s |
+
+So it is a trade: on such a node the greedy key's widest blocks lose to its smaller ones again, which is a [known issue](../docs/known-issues.md#late).
+It was chosen because the cost now falls on the key that is over its limit. These were only reasoned about:
+
+| option | why not |
+| --- | --- |
+| A waiter gives its memory back to the API. | Only the API's queue admits uploads in order. The core's is full sooner for large drafts, so they would lose as well, and on nodes with one key too. |
+| The cap grows by a second of the rate. | Greedy uploads then line up in the API's queue, a second each, and the other key's waits behind up to six. |
+| Each key has memory of its own, and gives the shared memory back while it waits. | It should end both faults. It needs word from the core that a draft waits, and up to 64 MiB more for each such key. Try this first. |
+
+A waiter also slept through a reload that raised the limit: for 82 s in the test, where it now goes at the reload.
 
 ## Other faults
 

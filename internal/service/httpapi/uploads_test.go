@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -131,7 +130,6 @@ func TestAClientThatSendsAllBeforeItReadsGetsItsRefusal(t *testing.T) {
 }
 
 func TestUploadsThatWaitForTheirKeysRateLeaveMemoryForAnotherKeysWideBlock(t *testing.T) {
-	knownbug.Expect(t, "other requests take the memory for uploads")
 	nodetest.Virtual(t, func(t *testing.T) {
 		network := nodetest.New(t, 1)
 		signer := network.ListProducers(1)[0]
@@ -139,10 +137,14 @@ func TestUploadsThatWaitForTheirKeysRateLeaveMemoryForAnotherKeysWideBlock(t *te
 		network.Network.MaxBlockBytes, network.Network.Limits.BlockBytesPerSecond = larkcast.MaxBlockSize, 2<<20
 		network.Write()
 		begin := serve(t, network.StartAll()[0])
-		for range 4 { // one is published, one is refused, and two wait
+		for range 4 { // one is published, one is refused, and two would wait
 			begin(post(larkcast.MaxBlockSize) + string(nodetest.Random(larkcast.MaxBlockSize)))
 			time.Sleep(time.Second)
 		}
-		answerOn(t, begin(request(fmt.Sprintf("POST /v1/blocks?producer=%x", signer.Public()), string(nodetest.Random(20<<20)))), http.StatusOK)
+		began := time.Now()
+		answerOn(t, begin(request(fmt.Sprintf("POST /v1/blocks?producer=%x", signer.Public()), string(nodetest.Random(larkcast.MaxBlockSize)))), http.StatusOK)
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("it took %v", took)
+		}
 	})
 }

@@ -19,6 +19,8 @@ import (
 const (
 	maxDrafts     = 256
 	maxDraftBytes = 2 * block.MaxSize
+	// callersBytes is the memory that callers share for their drafts, as the API's do. One gets at most half of what is free.
+	callersBytes = 3 * block.MaxSize
 	// Drafts may queue for the network for surgeWait, so that a surge is taken whole. Once one has not fitted, a long queue is
 	// only delay, and standingWait keeps the window supplied. That lasts until no draft has been held for surgeWait.
 	surgeWait, standingWait = 6 * time.Second, 500 * time.Millisecond
@@ -63,7 +65,24 @@ func (ks *Keys) full(p *publisher, size int) bool {
 			}
 		}
 	}
-	return len(p.drafts) > 0 && (drafts >= maxDrafts || bytes > maxDraftBytes)
+	return len(p.drafts) > 0 && (drafts >= maxDrafts || bytes > maxDraftBytes) || p.waitsInLine() && ks.crowdsOut(p, size)
+}
+
+// waitsInLine reports whether the key's drafts wait for its rate.
+func (p *publisher) waitsInLine() bool { return p.overRate && len(p.drafts) > 0 && p.drafts[0].inLine }
+
+// crowdsOut reports whether the drafts that wait for their keys' rates, with so many more bytes of one key, leave another key
+// of this node too little of callersBytes for its largest block. They would hold that memory for as long as they wait.
+func (ks *Keys) crowdsOut(p *publisher, bytes int) bool {
+	for _, other := range ks.waiting {
+		if other.waitsInLine() {
+			for _, d := range other.drafts {
+				bytes += len(d.Body)
+			}
+		}
+	}
+	shared := slices.ContainsFunc(ks.keys, func(other *publisher) bool { return other != p && ks.node.Network.IsProducer(other.Key) })
+	return shared && bytes+2*ks.node.Network.MaxBlockBytes > callersBytes
 }
 
 // ahead returns how many drafts would have their turns before a key's next, if as many other keys go on waiting.

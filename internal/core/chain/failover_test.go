@@ -156,16 +156,7 @@ func TestTheHeaderOfARejectedReplacementGivesWayToTheConfirmedOne(t *testing.T) 
 
 func TestAPrimaryAtACheckpointDoesNotBuildOnItsFailedBlockBelowIt(t *testing.T) {
 	t.Parallel()
-	w := idleWorld(t, 7, 1)
-	primary, sentry, standby := w.nodes[0], w.nodes[1], w.nodes[2]
-	standby.signers = []signer.Signer{signer.Of(primary.private)}
-	primary.sentry, primary.nat = sentry, true
-	w.walled = func(a, b int) bool { return min(a, b) == primary.index && max(a, b) != sentry.index }
-	w.isolate()
-	for _, n := range append(w.nodes[1:], primary) {
-		n.start()
-	}
-	w.ready(w.nodes...)
+	w, primary, _, standby := hiddenPrimaryWithStandby(t)
 	w.isolate(primary.index)
 	primary.answer(w.body(100), 0)
 	primary.kill()

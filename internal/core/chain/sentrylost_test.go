@@ -43,13 +43,15 @@ func TestAPendingVersionIsNotLostWhileAPeerOfTheSentryHoldsIt(t *testing.T) {
 	}
 }
 
+var validatorRestarts = map[string]func(validator, sentry *node){
+	"the key has its disk": func(validator, _ *node) { validator.restart(nil) },
+	"it has a new one":     func(validator, _ *node) { validator.restart(memfs.New()) },
+	"and that checkpoint":  func(validator, sentry *node) { validator.restartAt(memfs.New(), sentry.checkpoint...) },
+}
+
 func TestABlockIsLostThoughItsOnlySentrysCheckpointLiesAboveIt(t *testing.T) {
 	t.Parallel()
-	for name, restart := range map[string]func(validator, sentry *node){
-		"the key has its disk": func(validator, _ *node) { validator.restart(nil) },
-		"it has a new one":     func(validator, _ *node) { validator.restart(memfs.New()) },
-		"and that checkpoint":  func(validator, sentry *node) { validator.restartAt(memfs.New(), sentry.checkpoint...) },
-	} {
+	for name, restart := range validatorRestarts {
 		t.Run(name, func(t *testing.T) {
 			w := sharedSentryWorld(t, 1, 0)
 			validator, sentry := w.nodes[0], w.nodes[1]
@@ -96,11 +98,7 @@ func TestABlockThatIsLostAfterItsSentrysCheckpointIsNamed(t *testing.T) {
 // The sentry's store bears its checkpoint out, and has nothing else. Only its peers can tell that they wait below it.
 func TestASentryThatHoldsOnlyItsCheckpointsBlockSkipsNoLostBlock(t *testing.T) {
 	t.Parallel()
-	for name, restart := range map[string]func(validator, sentry *node){
-		"the key has its disk": func(validator, _ *node) { validator.restart(nil) },
-		"it has a new one":     func(validator, _ *node) { validator.restart(memfs.New()) },
-		"and that checkpoint":  func(validator, sentry *node) { validator.restartAt(memfs.New(), sentry.checkpoint...) },
-	} {
+	for name, restart := range validatorRestarts {
 		t.Run(name, func(t *testing.T) {
 			w := sharedSentryWorld(t, 1, 0)
 			validator, sentry := w.nodes[0], w.nodes[1]

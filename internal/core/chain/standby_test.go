@@ -190,10 +190,10 @@ func TestAStandbyBehindASentryReplacesABlockThatIsRejected(t *testing.T) {
 	w.confirm(next)
 }
 
-func TestAPrimaryThatWasCutOffWithItsSentryGoesOn(t *testing.T) {
-	t.Parallel()
-	w := idleWorld(t, 7, 1)
-	primary, sentry, standby := w.nodes[0], w.nodes[1], w.nodes[2]
+// hiddenPrimaryWithStandby has seven ready nodes. The primary is behind a sentry, and the standby has its key too.
+func hiddenPrimaryWithStandby(t *testing.T) (w *world, primary, sentry, standby *node) {
+	w = idleWorld(t, 7, 1)
+	primary, sentry, standby = w.nodes[0], w.nodes[1], w.nodes[2]
 	standby.signers = []signer.Signer{signer.Of(primary.private)}
 	primary.sentry, primary.nat = sentry, true
 	w.walled = func(a, b int) bool { return min(a, b) == primary.index && max(a, b) != sentry.index }
@@ -202,6 +202,12 @@ func TestAPrimaryThatWasCutOffWithItsSentryGoesOn(t *testing.T) {
 		n.start()
 	}
 	w.ready(w.nodes...)
+	return w, primary, sentry, standby
+}
+
+func TestAPrimaryThatWasCutOffWithItsSentryGoesOn(t *testing.T) {
+	t.Parallel()
+	w, primary, sentry, standby := hiddenPrimaryWithStandby(t)
 	w.isolate(primary.index, sentry.index)
 	confirmed := w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
 	failed := primary.answer(w.body(100), 0).Header

@@ -173,19 +173,25 @@ func TestADownlinkThatIsSlowerThanTheVotesLosesNone(t *testing.T) {
 	n.expectToldAndDelivered(cast)
 }
 
+// startedAndHealed has a node miss some early votes, and then start without its network, which returns after cut.
+func startedAndHealed(t *testing.T, delay, cut time.Duration) (w *world, n *node, early []string) {
+	w = newWorld(t, 4, 0)
+	n = w.nodes[3]
+	n.Paused = true
+	w.run(Window + delay)
+	early = w.vote(w.nodes[:1], 50, 4*time.Second)
+	n.Paused = false
+	w.part(w.nodes[3:])
+	n.start()
+	w.run(cut)
+	w.part(nil)
+	return w, n, early
+}
+
 // startCutOff has a node start without its network for some time, and checks its count of the votes from before that.
 func startCutOff(t *testing.T, cut time.Duration) {
 	for phase := range time.Duration(4) { // of the start in its period
-		w := newWorld(t, 4, 0)
-		n := w.nodes[3]
-		n.Paused = true
-		w.run(Window + phase*time.Second)
-		early := w.vote(w.nodes[:1], 50, 4*time.Second)
-		n.Paused = false
-		w.part(w.nodes[3:])
-		n.start()
-		w.run(cut)
-		w.part(nil)
+		w, n, early := startedAndHealed(t, phase*time.Second, cut)
 		w.run(2 * retention)
 		if lost := len(early) - len(n.early); n.missedEarly < lost || n.missed > 0 {
 			t.Errorf("after %v, %d votes are lost, and readers are told of %d from before the start and %d later ones", cut, lost, n.missedEarly, n.missed)

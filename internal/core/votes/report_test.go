@@ -185,16 +185,7 @@ func TestALossThatNoPeerHasACountOfIsToldWithItsTime(t *testing.T) {
 func TestANodeThatStartsCutOffForLongTellsWhatItLacksOfItsFirstWindow(t *testing.T) {
 	t.Parallel()
 	for phase := range time.Duration(4) { // of the start in its period
-		w := newWorld(t, 4, 0)
-		n := w.nodes[3]
-		n.Paused = true
-		w.run(Window + phase*time.Second)
-		early := w.vote(w.nodes[:1], 50, 4*time.Second)
-		n.Paused = false
-		w.part(w.nodes[3:])
-		n.start()
-		w.run(retention)
-		w.part(nil)
+		w, n, early := startedAndHealed(t, phase*time.Second, retention)
 		w.run(2 * tellingTime)
 		if lacking := n.expectTold(early); n.missed+n.missedEarly != lacking {
 			t.Errorf("%d votes are lost, and a stream of the window is told of %d", lacking, n.missed+n.missedEarly)

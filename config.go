@@ -16,7 +16,7 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// DefaultListen is the UDP address of a node whose [Config] names none.
+// DefaultListen is the address of a node whose [Config] names none.
 const DefaultListen = ":7400"
 
 // MaxSigners bounds [Config.Signers]. A node asks each of its peers about each key when it starts.
@@ -35,8 +35,8 @@ type Config struct {
 	DataDir string
 	// NetworkFile is the path of the TOML file that is the same on every node of the network.
 	NetworkFile string
-	// Listen is the UDP HOST:PORT. With no host the node takes every IPv4 and IPv6 address, and with
-	// port 0 any free port.
+	// Listen is the HOST:PORT for UDP, and for TCP. With no host the node takes every IPv4 and IPv6 address,
+	// and with port 0 any free port.
 	Listen string
 	// Transport is [TransportAuto] if empty. Unless it is [TransportUDP], the node also takes calls on the TCP port of Listen,
 	// from nodes that have no UDP. If another program has that port, the node runs without it, and its status says so.
@@ -99,7 +99,7 @@ type Config struct {
 	Judges Judges
 	// JudgeVote, if set, is asked about each vote from another node once its signature holds. Only one that
 	// it accepts is delivered or relayed. After [NotYet] it is asked again every 50 ms, until the vote is
-	// [VoteWindow] old. It gets one call at a time, so it must be quick, and must not call the node.
+	// 19 s old. It gets one call at a time, so it must be quick, and must not call the node.
 	JudgeVote func(Vote) Verdict
 	// JudgeBlock, if set, judges another node's block by its signed header, before any of it is relayed,
 	// fetched or saved. The block has no Body. A producer's stream waits at a deferred block, and at a rejected

@@ -8,6 +8,7 @@
 //     with your own state and resume from it, and you see each block exactly once.
 //   - [Node.Vote], if the node's key is a voter, and read everybody's [Node.Votes].
 //   - [Node.Listen] for a service, find its [Node.Providers], and [Node.Dial] one.
+//   - [Node.Subscribe] to a topic, on which any node can [Node.Post].
 //
 // A Node is safe for concurrent use. Test errors with [errors.Is] and [errors.As].
 package larkcast

@@ -18,7 +18,7 @@ import (
 var (
 	// ErrUnreachable means that the peer is down or banned, or is behind NAT or sentries and has no session with this node.
 	ErrUnreachable = streams.ErrUnreachable
-	// ErrNoService means that the peer does not listen for the service, or that its release has no streams.
+	// ErrNoService means that the peer does not listen for the service.
 	ErrNoService = streams.ErrNoService
 	// ErrPeerBusy means that the peer is at one of its limits. Try another provider, or again later.
 	ErrPeerBusy = streams.ErrPeerBusy

@@ -35,6 +35,7 @@ type BlockID struct {
 
 // Lineage is opaque text that says which blocks and siblings of a producer an application has taken. Store it
 // unchanged. It has at most 130 characters without forks or rejected blocks, and 1,600 with any number of them.
+// Header version 3 adds 11.
 type Lineage = position.Lineage
 
 // These take the place of a lineage for a position that no stream gave with one.

@@ -68,8 +68,8 @@ func (n *Node) VoteAs(ctx context.Context, voter Key, votes ...[]byte) (accepted
 	return result.Accepted, err
 }
 
-// Cast signs votes in order, and sends them to every node. Without [Ballot.Wait], success means that they are
-// queued, and they are lost if this node dies before they leave it.
+// Cast signs votes in order, and sends them to every node that reads their group. Without [Ballot.Wait], success means
+// that they are queued, and they are lost if this node dies before they leave it.
 //
 // While the node's earlier votes are slow to get out, the call waits for up to [MaxVoteWait] in all, or until ctx ends.
 // When the node cannot take a vote it refuses that one and the rest with [ErrBusy], and the caller may try those again.

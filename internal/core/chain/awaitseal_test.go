@@ -307,3 +307,24 @@ func TestARecordThatComesWhileSealsAreAwaitedIsKeptAfterwards(t *testing.T) {
 		t.Errorf("its latest header is %v", latest)
 	}
 }
+
+// The seal comes while the joiner fetches the key's blocks as those of a producer.
+func TestAJoinerGetsALongHistoryWheneverItLearnsOfTheSeal(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{0, 20 * time.Millisecond, 2 * time.Second} {
+		a := newAgreeing(t)
+		a.plain.kill()
+		history := append(a.history, a.nodes[0].publishMany(250, 3000)...)
+		a.run(5 * time.Second)
+		a.history[2], history = history[len(history)-1], slices.Clone(history)
+		a.extend(a.history[2], 2, a.thieves)
+		unmute := a.sealAndMute()
+		a.seed = a.thieves[1]
+		a.plain.restart(memfs.New())
+		a.run(after)
+		unmute()
+		if a.ready(a.plain); !a.plain.holds(history...) {
+			t.Errorf("%v: it is ready with %v", after, a.plain.Store.Ranges(history[0].Producer))
+		}
+	}
+}

@@ -273,7 +273,7 @@ func (es *Endings) addGuide(l *log.Log, p *proof, from *peer.Peer) *guide {
 	if len(p.guides) == 0 {
 		es.proving, p.advanced = append(es.proving, l), es.node.Now()
 	}
-	g := &guide{peer: from, since: es.node.Now(), asked: -env.Never}
+	g := &guide{peer: from, since: es.node.Now(), asked: es.node.Now() - log.ListRetry}
 	p.guides = append(p.guides, g)
 	return g
 }

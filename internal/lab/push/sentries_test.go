@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
@@ -115,15 +116,28 @@ func savedUnderLoad(trial *faults.Trial, o *faults.Outcome, node int) (blocks in
 	return blocks
 }
 
-// Three producers offer 40 Mbit/s to nodes that all have 30 each way.
-func TestAValidatorKeepsUpWithItsSentriesInAnOverloadedNetwork(t *testing.T) {
-	t.Parallel()
+// wantValidatorToKeepUp has three producers offer 40 Mbit/s to nodes that all have 30 each way. The validator may be paused early on.
+func wantValidatorToKeepUp(t *testing.T, pause time.Duration) {
 	trial := trial(t, 10, true, "warmup=3s", "duration=40s", "blocks.producers=3", "blocks.size=500000", "blocks.interval=100ms")
 	p := trial.Plan
 	p.Classes[0].UpMbit, p.Classes[0].DownMbit, p.Classes[0].QueueMs = 30, 30, 100
 	sentries, validators := hideBehindSentries(trial, 2, 1)
+	if pause > 0 {
+		p.Faults = []plan.Fault{{Kind: scenario.Pause, At: time.Second, For: pause, Nodes: validators}}
+	}
 	o := run(t, trial)
 	if has, want := savedUnderLoad(trial, o, validators[0]), savedUnderLoad(trial, o, sentries[0]); has < want*3/4 {
 		t.Errorf("the validator has %d blocks, and its sentry %d", has, want)
 	}
+}
+
+func TestAValidatorKeepsUpWithItsSentriesInAnOverloadedNetwork(t *testing.T) {
+	t.Parallel()
+	wantValidatorToKeepUp(t, 0)
+}
+
+func TestAPausedValidatorCatchesUpWhileAnOverloadLasts(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the validator has")
+	wantValidatorToKeepUp(t, 20*time.Second)
 }

@@ -210,6 +210,7 @@ Older pages keep [the words of their day](once-each.md#words). [Bugs](#bugs) hav
 | [contradictions](contradictions.md) | 22 places where the manual contradicted itself, and which side stands |
 | [last-record](last-record.md) | the last check of what clients sent and got, and what it left unexplained |
 | [tcp-and-topics-tried](tcp-and-topics-tried.md) | TCP and topics tried by somebody else: a leaked address, three ways to stay on TCP, and the record of everything together |
+| [tried-as-an-operator](tried-as-an-operator.md) | upgrades, seals, full disks and pauses by the manual; remedies that failed; a joiner without a sealed history, and a starved validator |
 | [record-of-the-upgrade](record-of-the-upgrade.md) | the promises listed anew with the rule for each, six new rules, the record of everything together, and folders of every release |
 | [carried-over](carried-over.md) | what was kept of the work after `f7e2ce67`, and which code its figures measured |
 | [final-cases](final-cases.md) | the acceptance cases, the audit and the figures on full links at `ad5bfa0e` |

@@ -314,9 +314,9 @@ func TestAJoinerGetsALongHistoryWheneverItLearnsOfTheSeal(t *testing.T) {
 	for _, after := range []time.Duration{0, 20 * time.Millisecond, 2 * time.Second} {
 		a := newAgreeing(t)
 		a.plain.kill()
-		history := append(a.history, a.nodes[0].publishMany(250, 3000)...)
+		history := slices.Concat(a.history, a.nodes[0].publishMany(250, 3000))
 		a.run(5 * time.Second)
-		a.history[2], history = history[len(history)-1], slices.Clone(history)
+		a.history[2] = history[len(history)-1] // where the seal ends it
 		a.extend(a.history[2], 2, a.thieves)
 		unmute := a.sealAndMute()
 		a.seed = a.thieves[1]

@@ -134,6 +134,36 @@ func TestARunningNodeLosesUDPAndGetsItBack(t *testing.T) {
 	}
 }
 
+// A node that has called the office by TCP tries UDP only every 10 s. At most every second try may go there.
+func TestAPeerWithoutUDPDoesNotUseUpTheTries(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := autoNet(t, 8)
+		office, others := net.Members[7], net.Members[:7]
+		cutOff(office, true)
+		for _, m := range others {
+			m.Config.Bootstrap = []string{others[0].Config.Listen, office.Config.Listen}
+		}
+		net.StartAll()
+		for round := range 28 {
+			m := others[round%len(others)]
+			nodetest.Must(t, m.Close()) // or it prefers TCP after its third move
+			m.Start()
+			time.Sleep(40 * time.Second)
+			cutOff(m, true)
+			time.Sleep(45 * time.Second)
+			if s := statusOf(t, m); s.Peers.OverTCP < 2 {
+				t.Fatalf("in round %d it has only %d sessions on TCP", round, s.Peers.OverTCP)
+			}
+			cutOff(m, false)
+			time.Sleep(30 * time.Second)
+			if s := statusOf(t, m); s.Transport != larkcast.TransportUDP || s.Peers.OverTCP > 1 {
+				t.Fatalf("in round %d it is on %s, with %d sessions on TCP", round, s.Transport, s.Peers.OverTCP)
+			}
+		}
+	})
+}
+
 func TestUDPThatReachesOnePeerIsKeptForThatPeer(t *testing.T) {
 	nodetest.Virtual(t, func(t *testing.T) {
 		net := autoNet(t, 6)

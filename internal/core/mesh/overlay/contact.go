@@ -67,6 +67,7 @@ type contact struct {
 	used           env.Time // when it last carried more than pings
 	sent           env.Time // when a datagram last left for it
 	redialAt       env.Time // see redial
+	udpTriedAt     env.Time // see tryUDP
 	requests       env.Bucket
 }
 

@@ -141,15 +141,23 @@ func (o *Overlay) redial(most int, dial func(netip.AddrPort, int, func(*session.
 }
 
 // tryUDP shakes hands over UDP with one peer that is on TCP, if that is due. If it answers, all others are tried.
+// The peers take turns, so that one which has no UDP itself does not use up the tries.
 func (o *Overlay) tryUDP() {
 	f := &o.fallback
 	if f.trying > 0 || o.starvation.prefer || o.env.Now() < f.tryAt {
 		return
 	}
-	c := o.roster.randomContact(func(c *contact) bool { return c.calledByTCP() && !c.Suspect() })
+	oldest := env.Never
+	for _, c := range o.roster.items {
+		if c.calledByTCP() && !c.Suspect() {
+			oldest = min(oldest, c.udpTriedAt)
+		}
+	}
+	c := o.roster.randomContact(func(c *contact) bool { return c.calledByTCP() && !c.Suspect() && c.udpTriedAt == oldest })
 	if c == nil {
 		return
 	}
+	c.udpTriedAt = o.env.Now()
 	o.moveToUDP(c, func(moved bool) {
 		f.udpFailed, f.pause = f.udpFailed || !moved, returnBackoff.Next(f.pause)
 		if f.tryAt = o.env.Now() + f.pause; !moved {

@@ -56,6 +56,25 @@ That tripped all but `saved_missed`, which needs a block to vanish from every di
 
 Of the first nine seeds with everything together, eight passed. The other is next.
 
+### Tries of UDP that went to a peer without it
+
+In seed 810018 a sentry lost UDP for 2.4 s, and stayed on TCP for 34 s after that. It was not short of CPU. The other 24 undisturbed returns in our records took at most 4.4 s.
+
+A node tries UDP with one of the peers that it has called by TCP. If one of those has no UDP for good, the pause between tries is already at its limit of 10 s when the node's own outage begins.
+The peer was drawn at random, by a scan from a random place, so one that follows many others in the roster was drawn most of the time. Peers that had called the node by TCP wasted their tries in the same way.
+The record does not show the tries, so this is the cause that we could reproduce, in virtual time: ten nodes, one of them without UDP, and another's outage that ends 0.8 s after it has moved.
+
+| the peer that is tried | outages | back on UDP: p90, worst | all its sessions back: p90, worst |
+| --- | --- | --- | --- |
+| At random, as before | 243 | 12.1, 29.1 s | 29.5, 96.2 s |
+| The one whose try is longest ago, and of those the first | 286 | 10.1, 13.1 s | 14.0, 25.4 s |
+| **The same, and of those one at random** | 277 | 10.1, 13.1 s | 14.8, 25.4 s |
+
+Our first scene showed nothing in 665 outages, since the node without UDP had made all its calls itself. The others have to have called it.
+With the second row every node begins with the same peer, and the schedule `9754u` failed by the relays' mean. Twelve of its 14 nodes lose UDP at once, which is a known issue.
+The third row draws the first try as before, and that schedule passes again. That is timing, and no fix of it. It passes all of `9700u` to `9799u`, and 200 fresh schedules with firewalls.
+We did not build a preference for peers that claim to be reachable: a returning node makes no such claim, so its callers could not tell it from one without UDP.
+
 ### A twin on TCP
 
 In seed 810011 node 8 ended on TCP after only two failures of its UDP. It had moved three times, and a third move makes a node prefer TCP for ten minutes.

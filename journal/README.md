@@ -232,6 +232,7 @@ Older pages keep [the words of their day](once-each.md#words). [Bugs](#bugs) hav
 | [where-the-time-goes](where-the-time-goes.md) | the main job at full size, phase by phase, beside its limit |
 | [proof](proof.md) | the last runs on 10,000 real nodes, their targets and the causes of the misses |
 | [targets-simulated](targets-simulated.md) | each simulated target beside its result, and the causes of the misses |
+| [fixes-by-release](fixes-by-release.md) | every fix since `87fee5a`, in a line each |
 | [earlier-figures](earlier-figures.md) | what earlier commits measured |
 | [fault-suite](fault-suite.md) | what random fault schedules found, and the seeds that still fail |
 | [long-schedules](long-schedules.md) | random schedules of the chain alone, which outlast retention |

@@ -170,8 +170,8 @@ and stall as much as they can. Times are the p95 in ms of three runs, each with 
 
 ## At `ad5bfa0e`
 
-These stood on that page next. `ad5bfa0e` is a [build](../docs/carried-over.md) that is not in this history, and lacks later fixes. Rows that name another commit say so.
-Real runs were on otherwise idle virtual machines with 32 AMD EPYC cores and one disk, and [versions](../docs/versions.md) has each. The words "this one" and "this version" mean that build.
+These stood on that page next. `ad5bfa0e` is a [build](carried-over.md) that is not in this history, and lacks later fixes. Rows that name another commit say so.
+Real runs were on otherwise idle virtual machines with 32 AMD EPYC cores and one disk, and [versions](versions.md) has each. The words "this one" and "this version" mean that build.
 
 ### The main scenarios
 

@@ -1,6 +1,6 @@
 # The promises, the record and old folders, checked before a release
 
-A tester, a model that wrote none of the product, listed the promises from the brief and the manual before it read the [record's](../docs/contributing/record.md) checker.
+A tester, a model that wrote none of the product, listed the promises from the requirements and the manual before it read the [record's](../docs/contributing/record.md) checker.
 It then compared the two, ran fresh seeds, and opened folders that it made with every release. All runs were real processes on four cores of a machine with a load of 30 to 150.
 
 ## The promises

@@ -8,7 +8,7 @@ The main job at full size, phase by phase. Models ran and wrote all of this. [Th
 The same for 32 MiB. One machine of 32 cores holds only 300 nodes of the first kind and about 16 of the second, so this takes 125 machines of eight cores.
 
 One run each, on virtual machines with AMD EPYC cores, AVX-512 and GFNI, for 91 core-hours. Their traffic crosses tunnels that use the same cores and carry about 2.2 Gbit/s a machine.
-So the wide chain ran with one node on each machine, and not at its full 2,000. A "machine" of the brief is a node here.
+So the wide chain ran with one node on each machine, and not at its full 2,000. A "machine" of the requirements is a node here.
 
     larklab run scenarios/larkspur.toml --seed 9102 --hosts … --host-mtu 60000 --keep-warm 10s --join 35s --settle 22s --set warmup=9s --set duration=24s
     larklab run scenarios/wide-chain.toml --nodes 125 --seed 9101 --hosts … --host-mtu 60000 --keep-warm 10s --join 3s --settle 8s

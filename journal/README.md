@@ -366,6 +366,34 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `deal-parity-evenly` | `acf66bb` has it applied already; `git apply -R` there takes it out | [relay-load](relay-load.md) |
 | `go-client-throughput` | `9046a730` | [rust-client](rust-client.md) |
 | `recovery-as-questions`, `confirm-as-question` | `53df8ca` | [ask](ask.md) |
+| `counts-of-slots` | `e70c9b2b` | [slow-start-loses-votes-uncounted](bugs/slow-start-loses-votes-uncounted.md) |
+| `end-an-old-claim` | `d4289fea` | [old-position-repeats-archive-later](bugs/old-position-repeats-archive-later.md) |
+| `gentler-limit-for-a-large-block` | `3ac085bc` | [real-guard-makes-blocks-late](bugs/real-guard-makes-blocks-late.md) |
+| `gossipsub-hubs` | `6a2a8cd6` | [gossipsub](gossipsub.md) |
+| `hand-over-after-a-search` | `efb489be` | [blocks-held-back-behind-a-reader](bugs/blocks-held-back-behind-a-reader.md) |
+| `hand-over-after-ten-seconds` | `d4289fea` | [blocks-held-back-behind-a-reader](bugs/blocks-held-back-behind-a-reader.md) |
+| `hand-over-what-others-fetched` | `d4289fea` | [blocks-held-back-behind-a-reader](bugs/blocks-held-back-behind-a-reader.md) |
+| `impatient-trains` | `d8cb2714` | [recovered-downlink-stays-slow](bugs/recovered-downlink-stays-slow.md) |
+| `jam-only-from-heard-peers` | `565d3113` | [jitter-and-a-partition-look-like-a-jam](bugs/jitter-and-a-partition-look-like-a-jam.md) |
+| `keep-64-loose-ends` | `f1de877a` | [assumptions](assumptions.md) |
+| `larger-share-for-repair` | `5f831118` | [wide-catch-up](wide-catch-up.md) |
+| `lone-age-as-downtime` | `f8efb968` | [assumptions](assumptions.md), [false-age-skips-a-live-block](bugs/false-age-skips-a-live-block.md) |
+| `measure-machines` | `67208b59` | [carried-over](carried-over.md) |
+| `open-keys-heed-only-trusted-nodes` | `a7caf1b6` | [assumptions](assumptions.md) |
+| `pace-flows-to-a-guarded-peer` | `742992ac` | [small-guards](small-guards.md) |
+| `pass-on-no-counts` | `9fefb0e8` | [liar-raises-missed-counts](bugs/liar-raises-missed-counts.md) |
+| `poll-again-after-a-reset` | `c1fe35a9` | [record-check](record-check.md) |
+| `private-catch-up-first` | `7a18bdb7` | [tried-as-an-operator](tried-as-an-operator.md) |
+| `private-repair-by-weight` | `2a73b6bc` | [tried-as-an-operator](tried-as-an-operator.md) |
+| `producer-polls-at-once` | `d7ec7a97` | [wide-catch-up](wide-catch-up.md) |
+| `pull-ablation` | `5f831118` | [wide-catch-up](wide-catch-up.md) |
+| `pull-on-a-guess` | `e797744b` | [wide-catch-up](wide-catch-up.md) |
+| `renew-relayed-receipts` | `c507336a` | [relayed-replica-counts-twice](bugs/relayed-replica-counts-twice.md) |
+| `seek-nothing-under-a-side-branch` | `d4289fea` | [marked-repeats-of-forked-blocks](bugs/marked-repeats-of-forked-blocks.md) |
+| `stand-in-receipts` | `102c31ef` | [full-contacts-strand-a-nat-producer](bugs/full-contacts-strand-a-nat-producer.md) |
+| `two-trusted-holders-pass-a-seal` | `a7caf1b6` | [assumptions](assumptions.md) |
+| `whole-anchors` | `d4289fea` | [lookalike-on-a-node-without-the-first](bugs/lookalike-on-a-node-without-the-first.md), [header-version-3](header-version-3.md) |
+| `wide-catch-up-switches` | `17b43ac6` | [wide-catch-up](wide-catch-up.md) |
 
 The folders are benchmarks that run on the present code, and each file's head gives its command.
 

@@ -1,6 +1,6 @@
 # Requests within the limits took gigabytes
 
-**Found by** the testers of an earlier round (models).
+**Found by** earlier testers (models).
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 **Found by** a tester, a model, on real processes.
 
-- **Severity: loss** (to the reader). S17, D1, D8, B5; delivery.md: such a node fetches "from a retained fork on". guarantees.md admits it ("takes it only in its first hour"); I saw no case for it.
+- **Severity: loss** (to the reader). The manual said that such a node fetches "from a retained fork on". The guarantees admitted the loss ("takes it only in its first hour"), and the tester saw no case for it.
 - **Trigger, ordinary:** a lost node is rebuilt with `--checkpoint` from a snapshot of 65 minutes ago. Just after the snapshot, a replacement of number 18 of 20 was confirmed. The reader resumes from its own positions, with lineages.
 - **Happened:** in 40 s it got blocks 21 to 25, and no sibling, conflict, gap or note. All four peers held the block. With `BUSY=1` (1 run) plain blocks of the same age did come, so the reader has no sign that it is too late.
 - **Runs:** 3 of 3, and once with a restored backup. Controls: without `--checkpoint`, or at 50 minutes, it comes.

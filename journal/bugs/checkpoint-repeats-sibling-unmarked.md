@@ -2,7 +2,7 @@
 
 **Found by** a tester, a model, on real processes.
 
-- **Severity: wrong answer.** D1 (moves between nodes), D5, B5. No fault is needed.
+- **Severity: wrong answer.** It breaks "once" for a reader that moves between nodes. No fault is needed.
 - **Trigger, plain use:** an application that has had every block takes `GET /v1/checkpoint` from its node, which has pruned a number that was replaced ten hours ago. It resumes on a node that keeps old blocks for some consumer.
 - **Happened:** `conflict 3, sibling 3`, unmarked, so it is applied twice.
 - **Runs:** 3 of 3. Control (it resumes on another pruned node): only the new block.

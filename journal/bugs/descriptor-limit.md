@@ -1,6 +1,6 @@
 # Idle connections kept a node from saving blocks
 
-**Found by** the testers of an earlier round (models).
+**Found by** earlier testers (models).
 
 ## How it showed
 

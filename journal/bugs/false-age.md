@@ -1,6 +1,6 @@
 # One peer's false age took a block out of the window
 
-**Found by** an earlier round, in a random schedule; judged a bug by the reviewer of the record (a model).
+**Found by** earlier work, in a random schedule; judged a bug by the reviewer of the record (a model).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Two pieces of advice led a chain astray
 
-**Found by** a tester of an earlier round (a model).
+**Found by** an earlier tester (a model).
 
 ## How it showed
 

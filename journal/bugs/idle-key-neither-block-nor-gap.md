@@ -2,7 +2,7 @@
 
 **Found by** a tester, a model, on real processes.
 
-- **Severity: hang** (a loss that the reader is not told of). D11, D20, S17; S15 ("every node keeps each producer's latest header"). The lead in expiry.md whose set-up had failed.
+- **Severity: hang** (a loss that the reader is not told of). The guarantees say that "every node keeps each producer's latest header". An earlier try to show it had failed in its set-up.
 - **Trigger:** 3 nodes of 8 confirm blocks 4 to 6 in a partition of 100 minutes. It heals, and the key publishes nothing more.
 - **Happened:** for the 120 s tried, a reader on the large side got nothing of that key. Its node was ready with no note, had `known: 3`, and answered 404 "not here yet" for confirmed block 5, while three peers had the signed header of 6. By the code it lasts a whole window (24 h with `retention = "24h"`), and begins again at each restart.
 - **Runs:** 4 of 4. Control (50 minutes): the blocks come.

@@ -1,6 +1,6 @@
 # One relay could invent all of a block's receipts
 
-**Found by** a review in an earlier round (a model).
+**Found by** an earlier review (a model).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # One refused run of datagrams decided for all peers, or for none
 
-**Found by** the testers of an earlier round (models).
+**Found by** earlier testers (models).
 
 ## How it showed
 

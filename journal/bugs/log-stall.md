@@ -1,6 +1,6 @@
 # A full log pipe stopped the event loop
 
-**Found by** the testers of an earlier round (models).
+**Found by** earlier testers (models).
 
 ## How it showed
 

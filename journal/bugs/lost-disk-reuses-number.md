@@ -1,6 +1,6 @@
 # A producer that lost its disk can sign a number again
 
-**Found by** the random schedules of an earlier round.
+**Found by** earlier random schedules.
 
 ## How it showed
 

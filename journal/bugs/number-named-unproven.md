@@ -1,6 +1,6 @@
 # A number was signed twice although a message had named it
 
-**Found by** the developers' random schedules, in an earlier round.
+**Found by** the developers' random schedules.
 
 ## How it showed
 

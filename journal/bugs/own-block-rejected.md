@@ -1,6 +1,6 @@
 # A producer never learnt that its peers rejected its block
 
-**Found by** a tester of an earlier round (a model).
+**Found by** an earlier tester (a model).
 
 ## How it showed
 

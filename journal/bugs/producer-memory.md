@@ -1,6 +1,6 @@
 # A producer within its limits outgrew the stated memory
 
-**Found by** the testers of an earlier round (models).
+**Found by** earlier testers (models).
 
 ## How it showed
 

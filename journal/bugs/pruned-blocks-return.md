@@ -1,6 +1,6 @@
 # Nodes fetched again the blocks that they had just pruned
 
-**Found by** a tester of an earlier round (a model).
+**Found by** an earlier tester (a model).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A judge was never asked again about a block that the others built on
 
-**Found by** a tester of an earlier round (a model).
+**Found by** an earlier tester (a model).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A removed producer's confirmed block stayed excluded
 
-**Found by** an earlier round, which stated it as a limit; judged a bug by the reviewer of the record (a model).
+**Found by** earlier work, which stated it as a limit; judged a bug by the reviewer of the record (a model).
 
 ## How it showed
 

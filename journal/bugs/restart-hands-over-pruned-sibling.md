@@ -2,7 +2,7 @@
 
 **Found by** a tester, a model, on real processes.
 
-- **Severity: wrong answer.** B5, D1, D5 ("a repeat always has `possible`"), K12. The lead in expiry.md, but the repeat is **unmarked**, so an application applies it twice.
+- **Severity: wrong answer.** The manual says that "a repeat always has `possible`". This one is **unmarked**, so an application applies it twice.
 - **Trigger, plain use:** a replaced number has expired and is pruned, and its segment still has younger blocks (up to 10 minutes). An application that has had every block takes `GET /v1/checkpoint`. The node is restarted cleanly.
 - **Happened:** the stream from the checkpoint gave `conflict 3, sibling 3`, with no `possible`. So did that of a reader whose `start` was after block 20. A reader with its own unbroken positions got only the conflict.
 - **Runs:** 3 of 3. Control (no restart): only the new block.

@@ -1,6 +1,6 @@
 # A number that was used again could be pruned early
 
-**Found by** a model that read the journal of an earlier round.
+**Found by** a model that read earlier pages of the journal.
 
 ## How it showed
 

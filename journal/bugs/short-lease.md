@@ -1,6 +1,6 @@
 # A mapping that was granted for less than a minute lapsed
 
-**Found by** the testers of an earlier round (models), against a stand-in router in a network namespace.
+**Found by** earlier testers (models), against a stand-in router in a network namespace.
 
 ## How it showed
 

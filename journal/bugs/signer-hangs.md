@@ -1,6 +1,6 @@
 # A silent signer hung VoteAs, and then stopped all remote signers' votes for good
 
-**Found by** the testers of an earlier round (`signer-hangs`), and the tester of the Go API (`silent-signer`), all models.
+**Found by** earlier testers (`signer-hangs`), and the tester of the Go API (`silent-signer`), all models.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `small_buffer` missed buffers of 2 to 4 MiB
 
-**Found by** the testers of an earlier round (models).
+**Found by** earlier testers (models).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Clients with no token held both TCP ports shut
 
-**Found by** the testers of an earlier round (models).
+**Found by** earlier testers (models).
 
 ## How it showed
 

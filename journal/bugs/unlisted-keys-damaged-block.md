@@ -20,7 +20,7 @@ It goes by the lists. A block that may come back from the node's own disk is 503
 
 ## Other options, and wrong guesses
 
-The lead was that 403 is wrong for a damaged block. For a key that the application has removed, the block was already fetched again and read as 503.
+The suspicion was that 403 is wrong for a damaged block. For a key that the application has removed, the block was already fetched again and read as 503.
 
 ## Cost
 

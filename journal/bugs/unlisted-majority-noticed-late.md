@@ -1,6 +1,6 @@
 # A node stayed ready without an unlisted producer's block
 
-**Found by** an earlier round, as a test that failed on 1 of 30 seeds; traced by the reviewer of the record (a model).
+**Found by** earlier work, as a test that failed on 1 of 30 seeds; traced by the reviewer of the record (a model).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Each renewal left another UPnP mapping behind
 
-**Found by** the testers of an earlier round (models), against a stand-in router in a network namespace.
+**Found by** earlier testers (models), against a stand-in router in a network namespace.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Some UPnP routers never mapped the port
 
-**Found by** the testers of an earlier round (models), against a stand-in router in a network namespace.
+**Found by** earlier testers (models), against a stand-in router in a network namespace.
 
 ## How it showed
 

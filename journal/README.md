@@ -5,6 +5,7 @@ figures are those of the day. [docs/](../docs) describes the product as it is, a
 [performance.md](../docs/performance.md) has the current figures. A page marked † tells of a mechanism that has since been
 replaced, wholly or in part, and its first lines name the successor. The pages without it are the current decisions.
 Older pages keep [the words of their day](once-each.md#words). [Bugs](#bugs) have an index of their own.
+The authors, testers and reviewers are all models. *Acceptance scripts* are black-box tests that are no part of this repository.
 
 | page | subject |
 | --- | --- |

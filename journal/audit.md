@@ -449,6 +449,11 @@ Neither failure of seed 7 came again. Whether `unsent` went by way of a replacem
 All with seed 1 and the three earlier releases. At `236a374`, 62 of 63 acts passed: in `links`, voters refused 78 of 10,951 votes, for [a downlink that was measured too late](bugs/recovered-downlink-unmeasured.md).
 At `f2b11ae`, 62 passed: `n5c0b3` got [`busy` after a pause](bugs/busy-after-a-pause.md). At `65a50bc` all passed.
 
+These two had each shown in only some earlier runs, so that pass does not prove them gone:
+
+- `numbers`: a node that was killed in its first second came back beside one other stale node, got ready, and answered 404 for a confirmed block.
+- `links`: an application on positions was twice told of a conflict over a replaced block whose original nobody has.
+
 ## With siblings
 
 Seed 1, with the upgrade from `92772d5`: 51 of 59 acts passed. The audit read a sibling's body from the wrong file, and four probes asserted old answers.

@@ -39,6 +39,18 @@ The two share their cores, so the rates say less than the CPU does.
 
 **It is paid for with memory:** a node grows by 1.4 KB for each retained block, and held 1.5 GB with 1.1 million. `GOMEMLIMIT` gives the old trade back. A smaller allowance was not measured.
 
+## Sixteen nodes
+
+With the fix, 16 nodes and 1,024 keys on three cores of a busy machine, the generator on a fourth, blocks of 200 bytes, and 1,100 offered for ten minutes. One run:
+
+| blocks a second: first minute; worst; last; all | ms for a block: first; worst; last | unready; votes lost | MB: first and last minute |
+| --- | --- | --- | --- |
+| 489; 419; 528; 466 | 0.38; 0.45; 0.35 | never; none | 128, 386 |
+
+So the rate is level within the machine's noise. But this run ends before the old limit would have mattered, and does not show the fix.
+**It misses 90% of the capacity.** Runs of 20 s afterwards carried 499 of 500, 588 of 600 and 642 of 700, so the long one had 73% of the best, and 76% in its first minute.
+That loss is there from the start, so it is not the index. Refusing 630 calls a second is part of it, and the machine's load may be too. We did not separate them.
+
 ## What still grows
 
 In units of the first half minute's whole CPU, scaled by the time for signatures, from 110,000 blocks to 840,000:

@@ -156,3 +156,5 @@ At `6320ab0f`, with TCP, large votes and huge pages, in the same way but with no
 | 16 MiB | 92, 102, 89 | 313, 317, 325 | 3.4 | 0.89, 0.57, 0.48 |
 
 The ratios moved mostly because the release took more in this sitting. The build's own CPU is within 5% of what it was.
+
+One more look at a producer with header version 2, at 1.5 MB with AVX-512 on a busy machine, had only 91 samples: 37% hashing, 20% system calls, and under 6% for any other function. It showed no safe gain, and nothing was changed.

@@ -59,5 +59,7 @@ To refuse without a Decline gave 215 at 85% among four nodes and 87 among eight,
   The simulator charges for datagrams, and not for a header's signature or a flight, so a refusal saves nothing there. That is why no simulated test shows the gain. The cure is a message that stops a key's pushes, which changes the wire.
 - **Among four nodes, the other three can lose up to half of their rate, and the rule makes that likelier.** They then publish 22,000 to 36,000 blocks for 45,000 to 49,000, with up to 136,000 reroutes for under 7,000.
   At 70% that happened in four of six runs without the rule, and in four of six with it. From 85% on it happened in none of three without, and all three with it. Among eight nodes they published 8% less, in one run.
-  Probably a node that answers stays a delegate, and is one of only three, where a silent one is suspected and left out. That is not traced. We took this cost because the old code lost votes.
+  We took this cost because the old code lost votes. **Most of it is the lanes.** A block's three stripes go to three different relays whatever their weights, so one of only three gets a stripe for as long as it answers at all.
+  With `Lanes: 1` in `transfer.Choose`, the others published 49,000 and 45,000 at 85%, and 38,000 at 70%. The slow node delivered 228, 44 and 933 a second. That gives up the independence of the lanes, so it is only a trace.
+  The next step is to leave a relay of very low promptness out of the lanes. There was no time to run that through the fault suite.
 - Not run: more than eight real nodes, a sentry that sheds, and real links.

@@ -20,6 +20,10 @@ One that has listed those before it learns of the seal does not list them again.
 **Fix.** A new guide may be asked at once. In the simulator, a joiner whose trusted nodes answered late lacked the history at all seven delays from 20 ms to 2 s, and has it now:
 `TestAJoinerGetsALongHistoryWheneverItLearnsOfTheSeal`. The tests of seals had three blocks, or told the joiner beforehand. The core's other times that begin at minus infinity are set before they are subtracted, or only compared.
 
+On real nodes, with three trusted nodes paused for 1.5 s as each joiner started, none of nine joiners had the history before the fix, and all nine after it. The whole run from the upgrade to the scale-down then passed again.
+54 simulated variants mixed a seal with an end, one without and a plain removal, sentries, new and old disks, pauses, and delays of 0.1 to 8 s. All got the history.
+Two were ready before it came: they had never listed the key, and no trusted node answered within their 5 s.
+
 ## A validator under overload
 
 **How it showed.** All links had 30 Mbit/s, and two producers published as fast as they could. In 45 s the validator's reader got 14 blocks where the others got 220, and it was unready for 35 s.

@@ -98,7 +98,7 @@ func (g *gossipNode) validate(_ context.Context, _ peer.ID, message *pubsub.Mess
 	return pubsub.ValidationAccept
 }
 
-// join starts the router, connects, and subscribes.
+// join starts the router, listens, connects, and subscribes.
 func (g *gossipNode) join(ctx context.Context) (err error) {
 	s := g.m.Settings
 	params := s.router(g.m.self().UpMbit)
@@ -108,6 +108,10 @@ func (g *gossipNode) join(ctx context.Context) (err error) {
 		pubsub.WithMaxMessageSize(2*block.MaxSize), pubsub.WithPeerOutboundQueueSize(roomy),
 		pubsub.WithValidateQueueSize(roomy), pubsub.WithEventTracer(g),
 	); err != nil {
+		return err
+	}
+	// A peer that connects before the router is there never opens its stream again, so it would send nothing.
+	if err := g.host.Network().Listen(s.multiaddr(g.m.Addresses[g.m.Node])); err != nil {
 		return err
 	}
 	if err := dial(ctx, g.host, g.m); err != nil {

@@ -186,7 +186,7 @@ func TestTheLibraryTakesEveryPreset(t *testing.T) {
 	for name := range presets {
 		s := must(parseSettings(name))
 		for _, upMbit := range []float64{0, 10000} {
-			h := must(newHost(&member{setup: setup{contender: contender{name, &s}, Addresses: freeAddresses(t, 1)}, plan: p}))
+			h := must(newHost(&member{setup: setup{contender: contender{name, &s}}, plan: p}))
 			defer h.Close()
 			if _, err := pubsub.NewGossipSub(t.Context(), h, pubsub.WithGossipSubParams(s.router(upMbit))); err != nil {
 				t.Errorf("%s at %v Mbit/s: %v", name, upMbit, err)

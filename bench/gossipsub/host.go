@@ -29,7 +29,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
-// newHost returns a libp2p host with no limit on its resources, and no flow control that a block could fill.
+// newHost returns a libp2p host with no limit on its resources, and no flow control that a block could fill. It does not listen yet.
 func newHost(m *member) (host.Host, error) {
 	s := m.Settings
 	key, _, errKey := crypto.KeyPairFromStdKey(&m.self().Private)
@@ -50,7 +50,7 @@ func newHost(m *member) (host.Host, error) {
 		transport = libp2p.Transport(quic.NewTransport)
 	}
 	return libp2p.New(
-		libp2p.Identity(key), libp2p.ListenAddrs(s.multiaddr(m.Addresses[m.Node])), transport,
+		libp2p.Identity(key), libp2p.NoListenAddrs, transport,
 		libp2p.Security(noise.ID, security), libp2p.Muxer(yamux.ID, &muxer),
 		libp2p.ResourceManager(&network.NullResourceManager{}), libp2p.DisableRelay(), libp2p.DisableMetrics(),
 	)

@@ -238,7 +238,7 @@ func (r *deliveryRun) wantLost(n *node, seq uint64) {
 		}
 	}
 	if len(parents) > 0 && len(n.Store.Versions(r.key, seq)) > 0 {
-		meant = slices.DeleteFunc(slices.Clone(meant), func(h *block.Header) bool { return !slices.ContainsFunc(parents, h.SameBlock) })
+		meant = parents
 	}
 	for _, other := range r.nodes {
 		for _, h := range meant {

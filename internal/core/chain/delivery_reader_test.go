@@ -269,13 +269,18 @@ func (s *subscriber) takeGap(e *stream.Event) {
 	}
 }
 
-// lacksOnlyLostSiblings reports whether a gap covers a block that the reader lacks, and it has had all those that any node holds.
+// lacksOnlyLostSiblings reports whether each held number of a gap has a version that the reader lacks, and no node holds such a one.
 func (s *subscriber) lacksOnlyLostSiblings(gap *stream.Event) bool {
-	lacked := func(h *block.Header) bool {
-		return gap.Seq <= h.Seq && h.Seq <= gap.Last && !s.has(h) && !s.ignored[idOf(h)]
+	lacked := func(h *block.Header) bool { return !s.has(h) && !s.ignored[idOf(h)] }
+	for _, n := range s.run.nodes {
+		for _, held := range n.Store.Between(gap.Producer, gap.Seq, gap.Last) {
+			sibling := func(call *publishCall) bool { return call.Header.Seq == held.Seq && lacked(call.Header) }
+			if lacked(held) || !slices.ContainsFunc(s.run.accepted, sibling) {
+				return false
+			}
+		}
 	}
-	return slices.ContainsFunc(s.run.accepted, func(call *publishCall) bool { return lacked(call.Header) }) &&
-		!slices.ContainsFunc(s.run.nodes, func(n *node) bool { return slices.ContainsFunc(s.run.held(n), lacked) })
+	return true
 }
 
 // checkOrder checks that numbers rise by one, where a rejected block may fill one, and that a change of branch was told first.

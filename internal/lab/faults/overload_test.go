@@ -9,7 +9,7 @@ import (
 func TestOverloadWithPausesCostsOnlyTime(t *testing.T) {
 	t.Parallel()
 	var pauses uint64
-	for _, s := range named("4o", "10o") {
+	for _, s := range named("4o", "7o", "10o") {
 		o := run(t, s.draw())
 		for _, v := range o.Violations {
 			if kind := v.Rule.Kind(); kind == check.Wrong || kind == check.Stuck {

@@ -1,5 +1,161 @@
 # How fast is gossipsub at its best?
 
+Models ran and wrote all of this. There were three searches for its settings, and each found it faster than the one before. The latest comes first.
+
+## The third search
+
+The documented figures needed a patch, and the wide chain had never been compared. The aim was half of gossipsub's p95 on three scenarios.
+**It is missed on `larkspur` (0.75 to 0.89) and `fast-chain` (0.89 to 0.95).** On the wide chain it is met with both sides slowed (0.34 to 0.47), and on one seed of three with Larkcast at full speed (0.47 to 0.64).
+
+Runs are on virtual machines with 32 AMD EPYC cores and a shared host, with go-libp2p 0.55.0 and pubsub 0.20.0. Times are seconds, divided by the slowing. Each row is one run.
+Stolen is cores that the host kept, on average. Lost is packets that the shaper did not read in time. The columns are [the benchmark's](../bench/gossipsub/README.md).
+
+### Final runs
+
+`./compare NAME SEED` at `6a2a8cd6`, with 8, 20 and 10 blocks. No search used these seeds. At that commit the script slowed the wide chain's gossipsub by 3.
+The first seed lost 3.4% in the shaper that way, so we changed it to 6 and ran gossipsub again, later and on another machine. Both runs are here.
+
+| scenario | seed | run | slow | p50 | p95 | p99 | missed | upload | CPU, ms a node and block | busy | stolen | late, ms | lost |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| larkspur | 9201 | `best` | 2 | 0.404 | 0.544 | 0.603 | 0 | 1.95 | 140 | 43% | 0.1 | 6 | 0 |
+| larkspur | 9201 | Larkcast | 1 | 0.378 | 0.436 | 0.453 | 0 | 1.40 | 42 | 19% | 0.0 | 5 | 0 |
+| larkspur | 9202 | `best` | 2 | 0.330 | 0.486 | 0.589 | 0 | 2.05 | 140 | 55% | 0.3 | 10 | 0 |
+| larkspur | 9202 | Larkcast | 1 | 0.347 | 0.433 | 0.447 | 0 | 1.25 | 48 | 33% | 0.5 | 8 | 0 |
+| larkspur | 9203 | `best` | 2 | 0.360 | 0.489 | 0.561 | 0 | 2.01 | 141 | 45% | 0.0 | 8 | 0 |
+| larkspur | 9203 | Larkcast | 1 | 0.319 | 0.368 | 0.383 | 0 | 1.22 | 41 | 23% | 0.0 | 4 | 0 |
+| fast-chain | 9201 | `best` | 2 | 0.318 | 0.467 | 0.531 | 0 | 1.95 | 94 | 56% | 0.1 | 5 | 0 |
+| fast-chain | 9201 | Larkcast | 1 | 0.346 | 0.419 | 0.445 | 0 | 1.35 | 27 | 25% | 0.0 | 4 | 0 |
+| fast-chain | 9202 | `best` | 2 | 0.265 | 0.425 | 0.500 | 0 | 2.05 | 100 | 72% | 3.2 | 15 | 0 |
+| fast-chain | 9202 | Larkcast | 1 | 0.290 | 0.379 | 0.412 | 0 | 1.23 | 24 | 23% | 0.0 | 4 | 0 |
+| fast-chain | 9203 | `best` | 2 | 0.291 | 0.454 | 0.523 | 0 | 2.03 | 93 | 47% | 0.0 | 6 | 0 |
+| fast-chain | 9203 | Larkcast | 1 | 0.287 | 0.430 | 0.439 | 0 | 1.25 | 26 | 24% | 0.0 | 4 | 0 |
+| wide-chain | 9201 | `wide` | 3 | 0.885 | 1.595 | 1.801 | 0 | 1.00 | 342 | 23% | 0.0 | 6 | 3.4% |
+| wide-chain | 9201 | `wide` | 6 | 0.788 | 1.538 | 1.974 | 4 | 1.01 | 353 | 14% | 0.0 | 4 | 0 |
+| wide-chain | 9201 | Larkcast | 3 | 0.446 | 0.530 | 0.624 | 0 | 1.20 | 406 | 40% | 0.0 | 5 | 0 |
+| wide-chain | 9201 | Larkcast | 1 | 0.635 | 0.725 | 0.748 | 0 | 1.23 | 455 | 84% | 0.5 | 8 | 0.07% |
+| wide-chain | 9202 | `wide` | 6 | 0.725 | 1.143 | 3.278 | 3 | 1.06 | 363 | 14% | 0.1 | 6 | 1.2% |
+| wide-chain | 9202 | Larkcast | 3 | 0.434 | 0.542 | 0.570 | 0 | 1.25 | 482 | 59% | 0.7 | 6 | 0 |
+| wide-chain | 9202 | Larkcast | 1 | 0.598 | 0.698 | 0.719 | 0 | 1.23 | 448 | 83% | 0.5 | 7 | 0 |
+| wide-chain | 9203 | `wide` | 6 | 0.688 | 1.339 | 1.705 | 0 | 1.02 | 342 | 14% | 0.0 | 5 | 0 |
+| wide-chain | 9203 | Larkcast | 3 | 0.445 | 0.525 | 0.570 | 0 | 1.21 | 417 | 42% | 0.0 | 4 | 0 |
+| wide-chain | 9203 | Larkcast | 1 | 0.661 | 0.851 | 0.909 | 0 | 1.25 | 473 | 83% | 0.1 | 6 | 0.28% |
+
+The checker also found gossipsub's arrivals late on the wide chain, at slow 6: 4, 25 and 1 times. Its deadline does not stretch.
+Larkcast's p95 on `fast-chain` is above the second search's 0.34 to 0.36 s, which were of other seeds and another build.
+It is the seeds: with the same plans the simulator gives 0.415, 0.384 and 0.393 s for `977975b4`, and 0.421, 0.378 and 0.395 s for `7fcfcbd6`.
+At the median the two sides are level on the small chains. Sixty nodes are few: a block needs only two or three hops.
+
+### The small chains
+
+60 nodes at slow 2, with 6 blocks in slots of 1.25 s on `larkspur` (L), and 15 on `fast-chain` (F). Changes are to the second search's `best`: today's with `slow_mbit=200,servers=8,flow=0,window=100`.
+All rows have three changes to the benchmark that we did not time apart: the producer signs on two threads while it saves, two nodes never dial each other at once, and the windows are larger.
+
+|   | seed | changes | p50 | p95 | upload | busy | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| L | 1 | (Larkcast, at full speed) | 0.309 | 0.377 | 1.23 | 22% | 0.0 |
+| L | 1 | (none, at full speed) | 0.441 | 0.562 | 2.66 | 86% | 0.0 |
+| L | 1 | (none) | 0.394 | 0.532 | 2.65 | 63% | 0.0 |
+| L | 1 | `flow=0.3,window=1000` | 0.391 | 0.507 | 2.69 | 76% | 2.3 |
+| L | 1 | `slow_mbit=500,servers=5` | 0.370 | 0.508 | 2.12 | 73% | 1.8 |
+| L | 1 | `batch=32` | 0.466 | 0.639 | 2.55 | 76% | 3.0 |
+| L | 1 | `batch=32,parity=0.25,flow=0.5` | 0.430 | 0.592 | 2.19 | 74% | 1.4 |
+| L | 1 | `mesh=2,batch=32,flow=0.5,window=1000` | 0.384 | 0.519 | 2.06 | 79% | 3.3 |
+| L | 1 | `slow_mbit=500,servers=9,mesh=2,parity=0.25,flow=0.3,window=1000` | 0.365 | 0.518 | 1.57 | 68% | 1.2 |
+| L | 1 | hubs, `parity=0.25` | 0.368 | 0.498 | 1.35 | 50% | 0.0 |
+| L | 2 | `flow=0.3,window=1000` | 0.412 | 0.562 | 2.88 | 60% | 0.0 |
+| L | 2 | **that and `slow_mbit=500,servers=5`** | 0.386 | 0.513 | 2.13 | 57% | 0.0 |
+| F | 1 | (none) | 0.275 | 0.425 | 2.65 | 64% | 0.1 |
+| F | 1 | `flow=0.3,window=1000` | 0.289 | 0.412 | 2.77 | 76% | 5.5 |
+| F | 1 | `slow_mbit=500,servers=5` | 0.245 | 0.418 | 2.15 | 54% | 0.2 |
+| F | 1 | `mesh=2,parity=0.25,piece_kb=32` | 0.310 | 0.457 | 1.73 | 37% | 0.1 |
+| F | 1 | `batch=32,parity=0.25` | 0.326 | 0.490 | 2.43 | 75% | 5.2 |
+| F | 2 | `flow=0.3,window=1000`, which missed 16 | 0.490 | 1.322 | 2.72 | 63% | 0.0 |
+| F | 2 | **that and `slow_mbit=500,servers=5`** | 0.352 | 0.476 | 2.14 | 58% | 0.0 |
+
+The gain that matters is that servers of 250 Mbit/s no longer relay: 1.32 to 0.48 s on F's second seed, and 2 to 9% on the others. Probably their uplinks were full, which would also explain the second search's 0.7 s.
+The limit on each flow with a larger window gains 3 to 5% by itself, which is within the noise.
+
+[Hubs](alternatives/gossipsub-hubs.patch) give each topic one server that sends to all, with `hubs=true,servers=99,dials=99`. That is a fixed tree of one level, and no longer gossipsub's mesh.
+It was about as fast as the presets here and on the wide chain, for less upload here, so we left it out.
+
+### The wide chain
+
+A block has too many pieces for one Reed-Solomon code, so they are now coded in stripes. Signing 32 MiB before any of it leaves takes long, so `batch` publishes a few at a time.
+The first trials were on four cores of a crowded Xeon machine, with 10 nodes at slow 3 and 3 to 14 blocks. Pieces were 64 KB in batches of 64, with 64 topics and no `flow`. `star` is `slow_mbit=2000,mesh=1`: only the links of 10 Gbit/s relay.
+
+| settings | p50 | p95 | missed |
+| --- | --- | --- | --- |
+| gigabit servers, `mesh=2,window=100`, at slow 5, with windows of 16 MiB | 3.25 | never | 23 of 27 |
+| the same with `window=3000`, at slow 3 | 3.69 | never | 19 of 27 |
+| hubs, `window=3000` | 1.46 | 2.69 | 1 |
+| `star,window=100` | 1.18 | 1.70 | 0 |
+| `star,window=1000` | 1.04 | 2.59 | 2 |
+| `star,window=3000` | 0.78 | 0.97 | 0 |
+| `star,window=10000` | 0.74 | 1.06 | 0 |
+| `star,window=1000,parity=0.1` | 0.93 | 1.40 | 0 |
+| `star,window=1000,pace=0` | 1.01 | 1.38 | 0 |
+| `star,window=1000,batch=0` | 1.00 | 1.39 | 0 |
+| `star,window=1000,piece_kb=256,batch=8` | 0.91 | 1.26 | 1 |
+| the same with `window=3000` | 0.72 | 1.23 | 0 |
+| the same with `window=10000,flow=0.95` | 0.75 | 1.00 | 0 |
+| (Larkcast) | 0.52 | 0.70 | 0 |
+| 20 nodes, slow 6: two servers for each, `flow=0.6` | 0.94 | 1.27 | 7 of 76 |
+| 20 nodes, slow 6, 3 blocks of seed 9201, after `wide` was chosen: `wide` | 0.55 | 0.99 | 0 |
+
+One copy fills 30% of a gigabit link, so a mesh that sends two or three cannot keep up. With the star, TCP is the limit. `ss -ti` showed BBR going back to its start after each pause,
+and then overrunning the gigabit downlinks: their queues dropped 98,163 packets in one run, and none with `flow`. Each random loss still holds up a connection for a round trip.
+
+Then on 32 cores. Changes are to `wide` with `servers=8`, so that a node uses both servers. Rows marked ‡ had the earlier pieces and no `flow`. Many of these ran two at a time.
+Nodes had eight threads in the last eight rows, and two before. Where the host took cores or the shaper lost packets, a row says little about its settings.
+
+| nodes | slow | changes | p50 | p95 | missed | stolen | lost |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20 | 3 | ‡ `window=3000` | 1.66 | 5.37 | 6 | about 1.5 | 0 |
+| 20 | 3 | ‡ `window=100` | 1.25 | 2.96 | 0 | about 1.5 | 0.1% |
+| 20 | 3 | ‡ `window=20000` | 3.88 | never | 81 | about 3 | 6.4% |
+| 20 | 3 | ‡ `window=3000,parity=0.1` | 1.52 | 2.55 | 3 | about 3 | 0.2% |
+| 20 | 3 | ‡ `window=3000,piece_kb=256,batch=8` | 1.27 | 1.82 | 1 | about 2 | 0 |
+| 20 | 3 | ‡ `window=3000,pace=0` | 1.21 | 1.73 | 1 | about 2 | 0 |
+| 20 | 3 | ‡ `window=3000,servers=1,topics=1` | 3.29 | never | 58 | about 4 | 0 |
+| 20 | 3 | ‡ gigabit servers: `mesh=2`, and `mesh=3,parity=0.1` | never | never | 112, 110 | about 3.5 | 0 |
+| 20 | 3 | ‡ hubs, `parity=0.15` | 1.37 | 2.43 | 7 | about 4 | 0 |
+| 20 | 4 | ‡ `window=1000,pace=0` | 1.45 | never | 12 | 0.0 | 0.1% |
+| 10 | 2 | ‡ the same | 1.09 | never | 19 | 0.0 | 0 |
+| 10 | 1 | ‡ the same | never | never | 28 | 0.0 | 11% |
+| 20 | 3 and 2 | five runs with `flow` of 0.48 or 0.95 | never | never | 104 to 147 | 5 to 10 | 1 to 6% |
+| 20 | 3 | `servers=1` | 0.89 | never | 20 | 0.2 | 3.2% |
+| 20 | 3 | `flow=0.6,parity=0.15,piece_kb=64,batch=32` | 1.90 | never | 18 | 0.4 | 0.2% |
+| 20 | 3 | gigabit servers, `mesh=2,flow=0.3` | never | never | 132 | 3.2 | 0 |
+| 20 | 3 | hubs, `flow=0.2` | 1.81 | never | 43 | 4.6 | 0 |
+| 20 | 4 | (none) | 1.16 | never | 16 | 5.3 | 0.4% |
+| 20 | 4 | **`servers=1`** | 0.78 | 1.24 | 0 | 4.9 | 3% |
+| 20 | 4 | `servers=1,piece_kb=64,batch=32,window=3000` | 1.14 | never | 21 | 13 | 0.1% |
+| 20 | 4 | `flow=0.6,parity=0.1` | 1.28 | never | 25 | 13 | 0.6% |
+| 20 | 4 | gigabit servers, `mesh=2,flow=0.3` | never | never | 111 | 0.0 | 0 |
+| 20 | 4 | hubs, `flow=0.2,parity=0.15` | 1.02 | 1.32 | 0 | 0.0 | 0 |
+| 10 | 2 | (none) | 0.72 | 1.29 | 0 | 0.0 | 0 |
+| 10 | 1 | (none) | 1.53 | never | 16 | 0.0 | 6.6% |
+
+Larkcast in the same search took 0.48 s with 20 nodes at slow 4, 0.54 at slow 3, 0.74 at slow 2 with 8 cores stolen, and 0.74 at full speed. With 10 nodes it took 0.52 s at slow 2, and 0.67 and 0.64 at full speed.
+
+### What went wrong
+
+- **Larkcast's first two wide runs at full speed lost most blocks.** The shaper was 1.2 and 3.5 s late. It read from a node until that had nothing to send, and handed it nothing meanwhile.
+  It now takes turns. The host also took cores in those runs, and from then on we touched the machine's memory before a run, so the fix was not timed by itself.
+- **We took the machines for quiet.** On three of six, the host kept 2 to 13 cores in many runs. The table now has a column for that.
+- **Batches were to help small blocks too.** With 32 pieces `larkspur` took 0.64 s for 0.53, though the host took cores in that run.
+- **`bbr=false` changes nothing on these machines**, whose default is BBR. If the second search's were the same, its rows with that key show only the noise.
+
+Gossipsub's wide figure is the least certain. The star puts all the load on one link's thread in the shaper, and slowing makes BBR's pause, which comes every 10 real seconds, more frequent for each block.
+On real links it may take about 1.0 s. Larkcast's slowed 0.53 s would then be just over half.
+
+Not tried: Cubic (the host does not allow it in a namespace), a limit for each flow by `fq` (the kernel lacks it), several connections to one peer, QUIC on the wide chain, writing a wide block to disk as it comes,
+faults, and larger networks. `plain` was not run again.
+
+## The second search
+
+Its `best` is not today's. The first paragraphs give its results as they stood.
+
 The targets were a p95 twice as fast as the best gossipsub's on `larkspur`, and three times on `fast-chain`, with a plain publish.
 **Both are missed.** The gap is 1.4 to 1.6 times on `larkspur` and 1.9 to 2.1 on `fast-chain`, for 40 to 51% of the upload.
 With one topic, random peers and no coding, gossipsub takes 2.3 to 2.6 times as long on `larkspur`, and does not keep up with `fast-chain`.
@@ -13,7 +169,7 @@ All runs of the second search have 60 real processes on 32 virtual AMD EPYC core
 quarter seconds, and late is the shaper at p99, in ms. The shaper lost nothing, and no queue of gossipsub overflowed. Each row is one run.
 A miss is an arrival that had not come by the end of the drain, which was 1.5 to 3 s.
 
-## Final runs
+### The second search's final runs
 
 Larkcast is `ad5bfa0e` with its defaults, at full speed. The search used none of these seeds.
 
@@ -59,7 +215,7 @@ That may hurt `plain`, whose slowest arrivals take longer than a slot. The bold 
 `best` buys its speed with safety. It has no gossip, so nothing repairs a mesh that has split, and one of its twelve runs lacked a fifth of all arrivals.
 We did not trace that run, and do not hold it against the figure. It is also handed the rate and region of every server, which Larkcast has to find out.
 
-## The second search
+### Its rounds
 
 Seed 1, with 6 blocks on `larkspur` (L) and 15 or 20 on `fast-chain` (F). Changes are to `plain`. Meshes are random, so differences under about 15% mean little.
 `N` is `room=30,near=true`, and `Q` is `N,quiet=true,slow_mesh=1`. Rounds 3 and 4 had `--slow 2`, `GOGC=800` (now always on) and slots of 1.25 s on `larkspur`.

@@ -34,7 +34,7 @@ type commands struct {
 
 type compareCommand struct {
 	Scenario  string   `arg:"" type:"path" help:"Scenario file."`
-	Nodes     int      `default:"60" help:"Nodes, in place of the scenario's."`
+	Nodes     int      `default:"100" help:"Nodes, in place of the scenario's."`
 	Set       []string `sep:"none" placeholder:"KEY=VALUE" help:"Override a key of the scenario, such as seed=2 or duration=30s. Repeatable."`
 	Slow      int      `default:"1" placeholder:"N" help:"Run the network N times slower, so that the machine is not the limit. The table divides the times by N again."`
 	Cores     int      `default:"2" placeholder:"N" help:"GOMAXPROCS of each node."`

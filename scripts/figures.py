@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Repeats the simulated tables of docs/performance.md, and prints them as Markdown.
 
-    go build ./cmd/larklab && scripts/figures.py ./larklab out/figures --quick --jobs 8
+    go build ./cmd/larklab && scripts/figures.py ./larklab out/figures --quick --jobs 3 --workers 4
 
 Each run's report is kept in the output folder and not made again, so use a new folder for a new build.
 The exit status is 1 if a run broke a promise. One seed gives one result on any machine.
@@ -28,17 +28,49 @@ class Row(NamedTuple):
     nodes: int
     options: str = ""  # flags of larklab sim, and KEY=VALUE for --set
     seeds: int = 1
-    quick: bool = False  # its first seed takes under ten minutes of one core
+    quick: bool = False  # the first seeds of these take under an hour of CPU together
 
 
 SHORT = "warmup=6s duration=15s"
 STORM = "--per-machine=20 --slowdown=1.55 drain=20s"
+GROUPS = "votes.rate=20000 votes.voters=0.5 votes.groups=64 votes.readers=0 votes.groups_read=2"
 TABLES = {
     "calm": [
         Row("larkspur", 10000, "warmup=6s duration=12s"),
         Row("larkspur", 500, seeds=3, quick=True),
+        Row("larkspur", 500, f"{GROUPS} {SHORT}"),
+        Row("fast-chain", 500, "warmup=4s duration=12s", quick=True),
+        Row("small-blocks", 500),
+        Row("rounds", 500, seeds=3, quick=True),
+        Row("rounds", 500, "rounds.size=3400"),
+    ],
+    "wide": [
+        Row("wide-chain", 500, "event=[] duration=5s"),
+        Row("wide-chain", 500, seeds=3, quick=True),
+        Row("wide-chain", 2000),
+        Row("wide-liars", 500),
+    ],
+    "faults": [
+        Row("fast-chain-faults", 500, seeds=3, quick=True),
+        Row("hostile-third", 500, seeds=3, quick=True),
+        Row("larkspur", 500, "churn.per_hour=120"),
+        Row("far-joiners", 500, seeds=3, quick=True),
+        Row("long-partition", 500, seeds=3),
+        Row("outages", 500),
+    ],
+    "shared": [
+        Row("larkspur", 500, f"--per-machine=20 --slowdown=0.8 --slow-every=1000 {SHORT}"),
+        Row("larkspur", 500, f"--per-machine=20 --slowdown=0.8 --slow-every=3 {SHORT}", quick=True),
+        Row("machine-faults", 1000, "--per-machine=20 --slowdown=0.85"),
+        Row("vote-storm", 2000, f"{STORM} votes.readers=0.1"),
+        Row("vote-storm", 500, STORM),
+        Row("shared-links", 2000, "shared_link.queue=100ms"),
     ],
 }
+# Every other scenario runs once, at a small size.
+SIZES = {"flow-caps": 10, "overload": 8, "surge": 8, "vote-flood": 60, "wide-chain-halves": 40}
+OTHERS = {file.stem for file in SCENARIOS.glob("*.toml")} - {row.scenario for rows in TABLES.values() for row in rows}
+TABLES["other"] = [Row(name, SIZES.get(name, 100)) for name in sorted(OTHERS)]
 
 
 def report(larklab: str, folder: Path, workers: int, row: Row, seed: int) -> Any:
@@ -72,7 +104,8 @@ def line(row: Row, reports: list[Any]) -> str:
         f"**{cell('latency_s', 'p95')}**",
         cell("latency_s", "worst_block_p95"),
         cell("upload", "mean"),
-        cell("votes", "p95_s"),
+        cell("votes", "p95_s") if reports[0]["votes"]["offered"] else "",
+        cell("round_s", "median"),
         f"**{' and '.join(map(str, broken))} broken**" if broken else "kept",
     ]
     return f"| {' | '.join(cells)} |"
@@ -83,7 +116,7 @@ def main() -> int:
     parser.add_argument("larklab", help="the binary")
     parser.add_argument("folder", type=Path, help="where the reports are kept")
     parser.add_argument("--table", action="append", choices=TABLES, help="only this table; repeatable")
-    parser.add_argument("--quick", action="store_true", help="only the first seed of the cheaper rows")
+    parser.add_argument("--quick", action="store_true", help="only the first seed of the main rows")
     parser.add_argument("--jobs", type=int, default=1, help="runs at a time; the largest need 40 GB each")
     parser.add_argument("--workers", type=int, default=1, help="processors for each run")
     args = parser.parse_args()
@@ -103,8 +136,10 @@ def main() -> int:
             for table in args.table or TABLES
         }
         for table, rows in runs.items():
-            print(f"\n{table}\n\n| scenario | nodes | p95 | worst block | upload | vote p95 | promises |")
-            print("| --- " * 7 + "|")
+            if not rows:
+                continue
+            print(f"\n{table}\n\n| scenario | nodes | p95 | worst block | upload | vote p95 | round | promises |")
+            print("| --- " * 8 + "|")
             for row, futures in rows.items():
                 reports = [future.result() for future in futures]
                 broken = broken or any(r["violations"] for r in reports)

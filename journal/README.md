@@ -232,7 +232,8 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [real-machines](real-machines.md) | from 500 to 10,000 real processes, and where they collapsed |
 | [where-the-time-goes](where-the-time-goes.md) | the main job at full size, phase by phase, beside its limit |
 | [proof](proof.md) | the last runs on 10,000 real nodes, their targets and the causes of the misses |
-| [targets-simulated](targets-simulated.md) | each simulated target beside its result, and the causes of the misses |
+| [targets-simulated](targets-simulated.md) | each simulated target of `ad5bfa0e` beside its result, and the causes of the misses |
+| [targets-wide-and-peak](targets-wide-and-peak.md) | the same for wide blocks, faults at peak and groups of votes |
 | [fixes-by-release](fixes-by-release.md) | every fix since `87fee5a`, in a line each |
 | [earlier-figures](earlier-figures.md) | what earlier commits measured |
 | [fault-suite](fault-suite.md) | what random fault schedules found, and the seeds that still fail |

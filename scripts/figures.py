@@ -84,7 +84,7 @@ def report(larklab: str, folder: Path, workers: int, row: Row, seed: int) -> Any
         command = [larklab, "sim", str(SCENARIOS / f"{row.scenario}.toml"), *flags, "--json", f"--workers={workers}"]
         env = {"GOGC": "50", "GOMAXPROCS": str(workers), **os.environ}
         run = subprocess.run(command, env=env, capture_output=True, text=True)
-        if run.returncode not in (0, 1):  # 1 is a broken promise
+        if run.returncode not in (0, 1) or not run.stdout:  # 1 is a broken promise
             sys.exit(f"{name} ended with {run.returncode}:\n{run.stderr[-1000:]}")
         kept.write_text(run.stdout)
     return json.loads(kept.read_text())

@@ -50,7 +50,7 @@ The [random schedules](fresh-schedules.md) have a page of their own, and miss th
 | case | target | result | |
 | --- | --- | --- | --- |
 | `vote-storm`, 2,000 nodes on shared machines, one reader in ten | 1.5, and every promise | 1.123, and kept. Votes have a p95 of 3.9. | met |
-| the same, where all read | to be reported | @STORM | |
+| the same, where all read | to be reported | It had not ended when this was written. [At 400 nodes](votes-groups.md#results) an earlier build broke promise 5. | |
 | 20,000 votes a second in 64 groups, two for each node, for 15 s | every promise | kept, with none lost. Blocks take 0.399 and votes 0.53. | met |
 | `rounds` with 3,400 bytes, over small votes: median; p95 | 1.4 | 0.588 over 0.554, or 1.06; 1.07 | met with 50 voters. [With 1,000 the p95 misses](votes-large.md#rounds). |
 | `rounds` with small votes: the median round | no slower than `977975b4` | 0.554, 0.633, 0.560 against 0.543, 0.620, 0.547 | **missed** by 2% on each seed |
@@ -61,7 +61,7 @@ The [random schedules](fresh-schedules.md) have a page of their own, and miss th
 - **`flow-caps` looked like a regression, and we said so too early.** On seed 9403 its median was 3.2 against the release's 1.2. Over twelve seeds it is above 2 in three runs, and the release in one, with 4.4. The others have 0.9 to 1.6.
   So the fault is old, and twelve seeds cannot tell whether it is commoner. On 9403 the policer dropped 10,978 datagrams against 500, so the caps were never learnt. On 9409 it dropped 509, so the limit was presumably set too low. Neither is traced.
 - **`token-bucket`** at 100 nodes has a p95 of 1.75, 0.32, 1.45 and 0.29 on four seeds, and the release 0.49, 0.32, 1.48 and 2.10.
-@OTHERS
+
 ## What it cost, and what went wrong
 
 | run | minutes of CPU | GB, with `GOGC=50` |

@@ -197,7 +197,7 @@ Ten machines really lost their power for 4 s, and ten others were cut off for 14
 - **The storm.** All eight late arrivals were on one machine that lost half of its processors. The ten readers that the report lists were on that one and two more, which lost over 40%.
   Three readers there were killed by the scenario while they were 10 s behind, and had not yet counted what they lacked. So the 8 s within which a loss is counted do not hold on such a machine.
 - **The power loss.** The ten late arrivals that the report lists were on two of the ten restarted machines. One of those was over 90% busy for 15 s, and its nodes were ready after 8 to 22 s.
-  We looked for waste. In a profile of 140 nodes on one machine, a restart cost a node 140 ms beside its usual 18 a second: a third for handshakes, and the rest in many small parts. Reading a network file of 1,000 voters adds about 60 ms on a busy machine.
+  We looked for waste. In a profile of 140 nodes on one machine, a restart cost a node 140 ms beside its usual 18 a second: a third for handshakes, and the rest in many small parts. With the 1,000 voters of the large run, the start of the process itself takes about 80 ms.
   Real nodes made 380 handshakes each, and their machines spent as much in the kernel as in user code. A node has a tenth of a core, of which the live load takes half. So the catch-up needs nearly the promised 10 s, and a slower machine misses them.
   [Fewer packets for each peer](restart-of-a-machine.md#what-is-left) would help, which changes the handshake. We did not begin that so late.
 - **Its p95** is set by the seconds after the heal. One block had been published on the cut side, so 9,200 nodes pulled it while 800 pulled three, and the next block's producer, on a machine that lost over 40%, needed 0.86 s to save it. The five blocks before the faults' end had p95s of 1.4 to 1.8 s.

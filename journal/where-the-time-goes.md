@@ -203,3 +203,8 @@ Ten machines really lost their power for 4 s, and ten others were cut off for 14
 - **Its p95** is set by the seconds after the heal. One block had been published on the cut side, so 9,200 nodes pulled it while 800 pulled three, and the next block's producer, on a machine that lost over 40%, needed 0.86 s to save it. The five blocks before the faults' end had p95s of 1.4 to 1.8 s.
 
 The report now groups the machines by their stolen share. Our own scripts had done that so far, and had taken the kernel's running totals for readings of the moment. So the shares that the last section gives for single producers are means over the run until then.
+
+## The final code
+
+**The question, written before the run.** What does the finished product code, `46bf7e90`, give at full size, beside `977975b4` on the same machines? No smaller cluster holds 10,000 nodes, or over 100 of the wide chain.
+125 machines of eight cores run the wide chain and its halves, then `larkspur` with each build three times in turn, the storm with one reader in ten and with all, and the power loss.

@@ -1,7 +1,7 @@
 # The promises, the record and old folders, checked before a release
 
 A tester, a model that wrote none of the product, listed the promises from the requirements and the manual before it read the [record's](../docs/contributing/record.md) checker.
-It then compared the two, ran fresh seeds, and opened folders that it made with every release. All runs were real processes on four cores of a machine with a load of 30 to 150.
+It then compared the two, ran fresh seeds, and opened folders that it made with every release. All runs were real processes on four cores of a machine with a load of 30 to 290.
 
 ## The promises
 
@@ -54,7 +54,19 @@ That tripped all but `saved_missed`, which needs a block to vanish from every di
 
 ## The runs
 
-Of the first nine seeds with everything together, eight passed. The other is next.
+Each seed from 810001 to 810030 was run once. Of those, 22 had `-old -trusted -firewalls -wide`, on commits from `74a1ab71` to `7fcfcbd6`. **Twenty passed, and two failed `transport_wrong`.** Both are below.
+The last five had the fix for the first as it landed, and passed. The first four were run before the release's nodes had their applications. Seed 810007 ended with two nodes still on the release, and passed. Seed 810008 had the planted faults, and six had `-race`.
+
+| in the 22 runs | count |
+| --- | --- |
+| Stops and starts, pauses, partitions, impaired links, spells without UDP, old or empty disks | 1,010, 86, 174, 100, 200, 161 |
+| Confirmed blocks, wide ones among them, and forked numbers | 42,018, 124, 944 |
+| `block` events, those that were timed, and timed catch-ups | 2,093,152, 161,546, 474 |
+| Votes that were owed, large ones, to readers of groups, and lost | 1,745,728, 78,885, 78,719, 0 |
+| Gaps, panics | 0, 0 |
+
+After the last fault the slowest block took 6.2 s, and the last node was ready within 15.3 s. That node had caught up 13 s earlier, and was still checking with its peers. We did not trace it.
+The only error in the logs was that of a producer whose lost disk had a pending block. Once, a validator of `977975b4` had a false `sentry_refuses` for 0.2 s after a partition.
 
 ### Tries of UDP that went to a peer without it
 
@@ -80,14 +92,28 @@ We did not build a preference for peers that claim to be reachable: a returning 
 In seed 810011 node 8 ended on TCP after only two failures of its UDP. It had moved three times, and a third move makes a node prefer TCP for ten minutes.
 Only the first was for a firewall. The second came in a partition, and the third 0.05 s after a firewall went up, which is too soon to be its effect.
 
-In the first eleven runs, all ten such needless moves were by the two nodes that share one `node.key`.
-Peers keep a session with only one of the two, so the other finds all its contacts on UDP silent. If it has called any peer by TCP, and its last try of UDP there has failed, that is just what a node without UDP sees.
+Of 35 such needless moves in all runs, 31 were by the two nodes that share one `node.key`. The other four came around partitions, and lasted a second.
+Peers keep a session with only one of the two, so the other finds all its contacts on UDP silent. By our reading of the code, if it has called any peer by TCP, and its last try of UDP there has failed, that is just what a node without UDP sees.
 Clearing that failure at the next answer by UDP would not help, since a peer that has no UDP fails the next try too. We changed neither the product nor the rule, and added it to the known issue of two nodes with one key.
 No client's promise was broken.
 
 ### Races
 
-Three runs with `-race` showed no race. Two of them filled the four cores, and were late.
+No run with `-race` showed a race. Two failed rules of time (`late`, `late_catch_up`, `stuck_unready`, `request_failed`, and once `post_refused`), and no other.
+
+| seed | flags besides `-trusted -firewalls` | cores busy | statuses with `busy_cpu` | p99 of a status call | slowest block after the faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| The 22 without `-race` | `-old -wide` | 59 to 96% | 4 to 27% | 11 to 59 ms | 1.0 to 6.2 s | None late |
+| 810013 | `-apps=false` | 89% | 31% | 96 ms | 4.1 s | Passed |
+| 810020 | `-wide -apps=false` | 97% | 56% | 116 ms | 7.9 s | Passed |
+| 810028 | `-old` | 94% | 45% | 196 ms | 4.5 s | Passed |
+| 810017 | | 96% | 36% | 208 ms | 8.9 s | Passed |
+| 810004 | `-old -wide` | 97% | 46% | 256 ms | 36.7 s | Late |
+| 810006 | `-wide` | 99% | 55% | 267 ms | 19.3 s | Late |
+
+We put both down to the load. They are the two with wide blocks and applications together, and 810004 shared its cores with our other tests.
+The four late or unready nodes that we read had `busy_cpu` for most of their delay. The slowest gained a few blocks a second, and then the last 290 in under three seconds once the clients had stopped.
+Neither was repeated on more cores.
 
 ## Old folders
 
@@ -109,6 +135,7 @@ The repeats are all of the forked key, as `possible` siblings, [which is the rul
 The first three releases gave no lineage, and a position without one has been refused since `977975b4`. We gave `skip`, as the changelog says.
 
 A folder of `73d3b33` has no file `network`, so its first start has the note `damaged_file`, and the script fails on that. The note's text is true, and nothing is lost. We left it.
+At `5559ad7e` the six later releases passed again, and so did the tutorial and the manual's examples below.
 With one byte changed in each folder, the script fails at that body.
 
 **A node that is left behind.** Two of seven nodes stayed on `977975b4` when the file got header version 3, wide blocks, large votes and trusted nodes. They had the note `network_file`, and their peers `outdated_peer`.

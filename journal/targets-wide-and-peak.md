@@ -50,10 +50,12 @@ The [random schedules](fresh-schedules.md) have a page of their own, and miss th
 | case | target | result | |
 | --- | --- | --- | --- |
 | `vote-storm`, 2,000 nodes on shared machines, one reader in ten | 1.5, and every promise | 1.123, and kept. Votes have a p95 of 3.9. | met |
-| the same, where all read | to be reported | It had not ended when this was written. [At 400 nodes](votes-groups.md#results) an earlier build broke promise 5. | |
+| the same, where all read, at 500 nodes | to be reported | 1.154, and **promise 5 is broken**: 1.7% of the votes are lost, and their p95 is 18.4. | We ended the run of 2,000 for lack of time, at 22 of its 38 s, with 21 GB. |
 | 20,000 votes a second in 64 groups, two for each node, for 15 s | every promise | kept, with none lost. Blocks take 0.399 and votes 0.53. | met |
 | `rounds` with 3,400 bytes, over small votes: median; p95 | 1.4 | 0.588 over 0.554, or 1.06; 1.07 | met with 50 voters. [With 1,000 the p95 misses](votes-large.md#rounds). |
 | `rounds` with small votes: the median round | no slower than `977975b4` | 0.554, 0.633, 0.560 against 0.543, 0.620, 0.547 | **missed** by 2% on each seed |
+
+When the storm that all read ended, 17 s after its last vote, 22,389 of its 800,087 losses were in no counter, at six nodes. A vote may wait for 19 s, and be counted 8 s later, so that drain cannot tell whether they are silent.
 
 ## Beside the release
 

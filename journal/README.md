@@ -51,6 +51,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [second-reading-of-wide-blocks](second-reading-of-wide-blocks.md) | the same for the work on wide blocks and groups of votes, and a review of the cipher, midstates, parity and pooled bodies |
 | [second-reading-of-tcp-and-overload](second-reading-of-tcp-and-overload.md) | the same for TCP, topics, large votes and overload; tests that fail by chance; two faults in code that nobody had tried |
 | [uploads-over-the-rate](uploads-over-the-rate.md) | why large and chunked uploads lost over a key's rate, three rules for who waits, and the API tried through four kinds of client |
+| [second-reading-of-the-last-fixes](second-reading-of-the-last-fixes.md) | verdicts on the last changes and replaced tests, and two tests that failed by chance |
 | [tried-as-a-user](tried-as-a-user.md) | large votes, the Rust client, bans, quoted seals and wide blocks on real processes, and five faults |
 | [losses-checked-again](losses-checked-again.md) | which rows had no attempt, what the acceptance scripts that fail show, and the last changed tests |
 | [wide-blocks-on-real-processes](wide-blocks-on-real-processes.md) | a tester's runs of wide blocks, upgrades, faults and overload on real processes, and what they left out |

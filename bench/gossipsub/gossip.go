@@ -110,7 +110,7 @@ func (g *gossipNode) join(ctx context.Context) (err error) {
 	); err != nil {
 		return err
 	}
-	// A peer that connects before the router is there never opens its stream again, so it would send nothing.
+	// A peer that connected while the router was starting could miss it, and never subscribe.
 	if err := g.host.Network().Listen(s.multiaddr(g.m.Addresses[g.m.Node])); err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ A key does not count as over its rate while its first draft is being saved. For 
 
 ## Tests that failed by chance
 
-Each added or changed test ran 30 times. Those with real time or goroutines ran on two cores beside two busy loops. The long ones, and lists of schedules that only gained seeds, were left out.
+Each added or changed test ran 30 times. Those with real time or goroutines ran on two cores beside two busy loops. The long ones, and lists of schedules that only gained seeds, were left out. The three simulated ones in `internal/lab/push` ran about 20 times.
 
 | test | failures | cause and fix |
 | --- | --- | --- |

@@ -17,6 +17,13 @@ fires for ever, and the node answers nothing. That [happened to a voter](bugs/vo
 
 Writing the test showed a second way into such a loop: `Reset(env.Never)` overflowed, and fired at once. It now saturates. No caller is known to pass that.
 
+### A false alarm
+
+The record of the final code failed on seed 820002, since a node logged that the timer of a paced stripe kept firing. By our reading that timer cannot loop: it sets itself for now at most once.
+But a relay has one for each stripe and member, a wide block has thousands, and all are brought forward together when the downlinks turn out faster. We did not reproduce that on nodes.
+The guard had counted width for depth. It now counts rounds, each of the timers that the round before has set, and only the firings after the eighth. A test with 10,000 such timers fails without that.
+Raising the bound would only have moved the alarm, and counting rounds alone would let a loop that doubles fill the memory first.
+
 ## The watchdog
 
 A loop can also stall in the application's judge, or on a lock. A second goroutine looks every 2 s whether the same turn is

@@ -76,7 +76,9 @@ type Env struct {
 	timers   timerHeap
 	periodic map[time.Duration]*Timer // the latest one of each period
 	armed    uint64
-	fired    int // timers, since the clock last moved
+	rounds   int    // of timers, since the clock last moved
+	roundEnd uint64 // the order of this round's last timer
+	fired    int    // timers, after fewRounds
 	lag      lagMeter
 	suspend  Suspend
 	ran      reading // when the owner was last known to run
@@ -102,7 +104,7 @@ func (e *Env) Wall() time.Time { return e.wall }
 func (e *Env) SetClock(now Time, wall time.Time) {
 	now = max(e.now, now)
 	if now > e.now {
-		e.fired = 0
+		e.rounds, e.roundEnd, e.fired = 0, e.armed, 0
 	}
 	e.NoteRunning(now, wall)
 	e.now, e.wall = now, wall

@@ -108,3 +108,17 @@ func TestManyTimersThatALateTurnFindsDueAreNoLoop(t *testing.T) {
 		t.Errorf("%d timers fired, and it counted %v", fired, e.Counts())
 	}
 }
+
+// A relay's timers for the stripes of a wide block do that when its members' downlinks turn out faster.
+func TestManyTimersThatAreEachBroughtForwardOnceAreNoLoop(t *testing.T) {
+	e := env.New([32]byte{}, 0, time.Time{}, slog.New(slog.DiscardHandler), nil)
+	const timers = 10_000
+	fired := 0
+	for range timers {
+		e.After(time.Second, func() { e.After(0, func() { fired++ }) })
+	}
+	e.SetClock(time.Second, time.Time{})
+	if e.FireTimers(); fired != timers || e.Counts()["timer_loops"] != 0 {
+		t.Errorf("%d timers fired, and it counted %v", fired, e.Counts())
+	}
+}

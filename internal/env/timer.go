@@ -7,9 +7,11 @@ import (
 	"time"
 )
 
-// Once maxFirings timers have been set and have fired at one instant, none can be set for less than loopPause until the clock moves.
-// So timers that keep setting each other for now, which is a bug, cannot keep the node from its socket and its callers.
+// Timers that keep setting each other for now, which is a bug, must not keep the node from its socket and its callers.
+// Each round of an instant fires the timers that were set during the one before. A wide block can put any number into
+// a few rounds. Once maxFirings have fired in later ones, none can be set for less than loopPause until the clock moves.
 const (
+	fewRounds  = 8
 	maxFirings = 4096
 	loopPause  = time.Millisecond
 )
@@ -19,7 +21,6 @@ const (
 type Timer struct {
 	env   *Env
 	fire  func()
-	set   Time // when it was
 	at    Time
 	order uint64
 	index int // in the heap, or -1
@@ -58,7 +59,7 @@ func (t *Timer) Reset(d time.Duration) {
 		d = max(d, loopPause)
 	}
 	t.env.armed++
-	t.set, t.at, t.order = t.env.now, t.env.now+min(max(d, 0), Never-t.env.now), t.env.armed
+	t.at, t.order = t.env.now+min(max(d, 0), Never-t.env.now), t.env.armed
 	if t.Active() {
 		heap.Fix(&t.env.timers, t.index)
 	} else {
@@ -88,7 +89,10 @@ func (e *Env) FireTimers() {
 	e.lag.note(e.now, e.Deadline())
 	for e.Deadline() <= e.now {
 		t := heap.Pop(&e.timers).(*Timer)
-		if t.set == e.now { // a late turn under load finds any number that were set earlier
+		if t.order > e.roundEnd {
+			e.rounds, e.roundEnd = e.rounds+1, e.armed
+		}
+		if e.rounds > fewRounds {
 			if e.fired++; e.fired == maxFirings {
 				e.reportLoop(t)
 			}

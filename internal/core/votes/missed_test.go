@@ -139,6 +139,20 @@ func TestANodeThatVerifiesFewerVotesThanAreCastLosesNone(t *testing.T) {
 	n.expectToldAndDelivered(cast)
 }
 
+// The counting waits for the processor like all else.
+func TestANodeThatIsSecondsBehindCountsWhatItLacksInTime(t *testing.T) {
+	knownbug.Expect(t, "are in no counter")
+	w := newWorld(t, 4, 0)
+	n := w.nodes[3]
+	n.lag(6 * time.Second)
+	cast := w.vote(w.nodes[:1], 20, time.Second)
+	w.run(8 * time.Second)
+	lacked := slices.DeleteFunc(cast, func(data string) bool { return n.got[data] > 0 })
+	if uncounted := len(lacked) - n.countedLost() - n.counted("drop_vote_no_time"); uncounted > 0 {
+		t.Errorf("after 8 s, %d votes that it lacks are in no counter", uncounted)
+	}
+}
+
 // Its peers have forgotten the votes before it has had the three turns that a poll, a want and their answers take.
 func TestANodeThatRestartsWithHardlyAnyCPULosesNoVotes(t *testing.T) {
 	knownbug.Expect(t, "were not delivered")

@@ -208,3 +208,6 @@ The report now groups the machines by their stolen share. Our own scripts had do
 
 **The question, written before the run.** What does the finished product code, `46bf7e90`, give at full size, beside `977975b4` on the same machines? No smaller cluster holds 10,000 nodes, or over 100 of the wide chain.
 125 machines of eight cores run the wide chain and its halves, then `larkspur` with each build three times in turn, the storm with one reader in ten and with all, and the power loss.
+
+**The next question, written before the run.** The storm that all read and the power loss were far worse there than an older build had been on other machines, and the release had not run them beside it.
+Is that the build or the machines? Both builds run both in turn, with 2,000 nodes on 25 machines, which is the same density.

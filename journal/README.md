@@ -251,6 +251,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [marginal-schedules](marginal-schedules.md) | the causes of late blocks and starts in random schedules: five fixed, and the common ones that are left |
 | [audit](audit.md) | what a check from outside found |
 | [versions](versions.md) | three versions in turn on one machine, and the head start on real processes |
+| [final-against-the-release](final-against-the-release.md) | the final code beside the release, the first version and gossipsub |
 | [gossipsub](gossipsub.md) | the search for its best settings, and the comparison |
 
 ## Bugs

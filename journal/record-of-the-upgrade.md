@@ -151,3 +151,8 @@ They stopped at the first new header, went on publishing, got all 50 small votes
 | Today's README: the quick start, `larklab run` and `go test ./...` | A fresh clone | All pass, and the lab keeps all five promises. The tests, at `686afb74`, took 48 minutes of CPU. |
 
 Two tests with nginx first failed by our mistake: nginx cannot change a folder's owner in a user namespace. They pass in a plain network namespace.
+
+## After the last fix
+
+At `46bf7e90`, the seeds 820001 and 820003 passed with everything together. 820002 broke no promise to a client, but a node [logged an error](event-loop-stalls.md#a-false-alarm).
+After that fix, `297fca9e`, the seeds 820002 to 820007 passed, and a folder of `977975b4` opened whole. The three records that CI runs passed 10, 10 and 30 times of as many, ten at a time on a busy machine.

@@ -209,5 +209,56 @@ The report now groups the machines by their stolen share. Our own scripts had do
 **The question, written before the run.** What does the finished product code, `46bf7e90`, give at full size, beside `977975b4` on the same machines? No smaller cluster holds 10,000 nodes, or over 100 of the wide chain.
 125 machines of eight cores run the wide chain and its halves, then `larkspur` with each build three times in turn, the storm with one reader in ten and with all, and the power loss.
 
+**The answer,** for 464 core-hours, is in [the performance page](../docs/performance.md#real-on-many-machines). Only `larkspur`'s aim for sound machines and the wide chain's promises and memory hold in every run.
+
+| runs, in this order | seeds | flags |
+| --- | --- | --- |
+| the halves, on cold memory; `wide-chain` three times; the halves with the build, then the release | 9511; 9512 to 9514; 9515 | `--nodes 125 --join 3s --settle 8s` |
+| `larkspur`: release, build; build, release; release, build | 9521; 9522; 9523 | `--join 35s --settle 22s --set warmup=9s --set duration=24s` |
+| `vote-storm` with `--set votes.readers=0.1`, and without | 9531, 9532 | `--join 35s --settle 22s --set warmup=9s --set drain=20s` |
+| `larkspur` with the faults, 18 s into it | 9533 | the same, with `--set duration=36s --set drain=15s` |
+
+| seconds from the publish call; the second run of each | `larkspur`, 10,000 nodes | `wide-chain`, 125 nodes |
+| --- | --- | --- |
+| **p95, and its limit** | **1.44, and 0.34** | **1.06, and 0.50** |
+| the typical arrival; the slowest 1% | 0.76; 2.13 | 0.73; 1.19 |
+| *When half of the nodes, 90% and the last had the median block* | | |
+| on the producer's disk | 0.02 | 0.08 |
+| first word of it | 0.16, 0.22, 0.67 | 0.17, 0.19, 0.21 |
+| enough shreds | 0.69, 1.11, 3.01 | 0.67, 0.73, 0.80 |
+| rebuilt and hashed | 0.72, 1.15, 3.16 | 0.71, 0.78, 0.99 |
+| saved | 0.75, 1.22, 3.55 | 0.71, 0.80, 1.01 |
+| the long tail | 2.34 | 0.21 |
+| *Means of the first 90%, and of the last tenth* | | |
+| waiting for the producer | 0.03, 0.03 | 0.10, 0.10 |
+| waiting for the first relay | 0.14, 0.18 | 0.09, 0.11 |
+| waiting for shreds | 0.55, 1.21 | 0.50, 0.58 |
+| computing: the rebuild | 0.02, 0.06 | 0.04, 0.10 |
+| on disk | 0.03, 0.12 | 0.01, 0.03 |
+| within those, waiting for a processor | 0.07, 0.36 | 0.04, 0.28 |
+| beside those, sending | 0.07, 0.05 | 0.36, 0.21 |
+| a direct transfer would take | 0.15, 0.14 | 0.29, 0.28 |
+| *Their machines' processors* | | |
+| user code; kernel | 25%, 16%; 26%, 19% | 7%, 6%; 12%, 12% |
+| stolen by the host | 16%, **52%** | 12%, **39%** |
+| idle | 32%, 12% | 69%, 43% |
+
+- **The wide chain is at about twice its limit,** from 1.73 s before the work on speed. Its two ends fell from 0.60 s to 0.15. The first run missed 1.2 s by one block of 1.92 s in the second after the faults, whose producer was sound. We did not trace it.
+  The simulator gives 0.70 to 0.78 s at 500 nodes, so real runs take about half as long again. It has no stolen time, which is what the last tenth wait for.
+- **`larkspur` is at four times its limit, and 0.91, 1.03 and 0.89 of the release.** A quarter of these machines lost over 30% in two runs, against a tenth of those that gave 1.04 s. Such a machine's 80 nodes need their shreds through a tunnel that the host is not running, and a lighter node does not change that much.
+  **The build uploads a tenth more than the release here,** 1.64 against 1.49, though less on one machine and in the simulator. We suspect the surplus that it sends to neighbours which lag, and did not isolate it. The one late arrival was on a machine that lost 66%.
+- **The storm with one reader in ten** broke its promises on three machines, as far as the report lists them. They lost 43 to 64%.
+- **The storm that all read does not fit.** A node took 105 ms of CPU a second and has 100, before the tunnels.
+- **The power loss.** Restarted machines that lost under 10% were full for 10 s, and their nodes were ready after 14 s at the median. One machine lost 37 to 70% throughout. It alone still lacked blocks at the end, 24 s after its restart, and its last nodes were not ready after 50 s.
+  49 nodes had lost votes that were in no counter yet. The run ended before the 30 s within which their readers had to be told, so it does not show whether they were.
+
+One later change touches the product, in [the guard against loops of timers](event-loop-stalls.md#a-false-alarm). That guard never tripped in these runs.
+
 **The next question, written before the run.** The storm that all read and the power loss were far worse there than an older build had been on other machines, and the release had not run them beside it.
 Is that the build or the machines? Both builds run both in turn, with 2,000 nodes on 25 machines, which is the same density.
+
+**The answer,** for 46 core-hours: the machines. The build had far fewer late arrivals than the release in both cases, and in the storm lost a sixth as many votes. Its median there was no better: 1.97 and 1.32 s against 2.34 and 1.18.
+The order was the power loss with the release and the build (seed 9541), and the storm with the build and the release (9542), then the other way round (9543). They had `--nodes 2000 --join 10s --settle 14s`, and the first `--set duration=30s`.
+
+**One thing is worse than in the release.** In the storms, 33 and 30 nodes lacked votes that were in no counter after 8 s, where the release's own checker found none. The twenty that the reports list had all been killed by the scenario, while they were seconds behind.
+The simulator shows the same on six of 500 nodes, however long the drain. We found it too late to trace why the release counts sooner, and it is among the known issues.

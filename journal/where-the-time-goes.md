@@ -261,4 +261,4 @@ Is that the build or the machines? Both builds run both in turn, with 2,000 node
 The order was the power loss with the release and the build (seed 9541), and the storm with the build and the release (9542), then the other way round (9543). They had `--nodes 2000 --join 10s --settle 14s`, and the first `--set duration=30s`.
 
 **One thing is worse than in the release.** In the storms, 33 and 30 nodes lacked votes that were in no counter after 8 s, where the release's own checker found none. The twenty that the reports list had all been killed by the scenario, while they were seconds behind.
-The simulator shows the same on six of 500 nodes, however long the drain. We found it too late to trace why the release counts sooner, and it is among the known issues.
+The simulator shows the same on six of 500 nodes, also with a drain of 45 s, and on none with the release, which loses 3.1% of the votes there against 1.7%. We found it too late to trace why the release counts sooner, and it is among the known issues.

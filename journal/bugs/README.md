@@ -310,6 +310,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [An edited `members` file took a key that anybody can sign for](edited-members-takes-weak-key.md)
 - [An empty bootstrap node was ready before the holders had called](empty-bootstrap-ready-early.md)
 - [A validator got ready without a confirmed rival that its sentries were fetching](errand-ignores-rival.md)
+- [A `force-ready` that failed took effect all the same](failed-force-ready-waives.md)
 - [A `force-ready` that failed took effect later](failed-force-stays.md)
 - [False heads of many producers stopped a start for good](false-heads-crowd-a-start.md)
 - [A dead first RPC server hung a start](first-rpc-server-down-hangs-start.md)

@@ -98,11 +98,10 @@ func (c *Chain) Why() Reason { return c.catchup.Tracker.Why() }
 // ForceReady is the operator's word that no further peer is to be waited for. A block that the node's keys lack and do not get is lost then.
 func (c *Chain) ForceReady() {
 	c.catchup.Tracker.NoticeSleep()
-	c.keys.WaiveHoles()
-	c.catchup.Tracker.ForceReady()
+	c.catchup.Tracker.ForceReady(c.keys.WaiveHoles)
 }
 
-// WithdrawForce takes back a ForceReady that the store has kept from taking effect.
+// WithdrawForce takes back a ForceReady that has not made the node ready.
 func (c *Chain) WithdrawForce() { c.catchup.Tracker.WithdrawForce() }
 
 // SetBootstrap replaces the bootstrap list. Call it whenever the Table gets new addresses.

@@ -29,6 +29,8 @@ type Tracker struct {
 	// trails is what Trails reports, as of the last review.
 	trails bool
 	spared sparing // by the last start
+	// forceSucceeded is set from a ForceReady until it succeeds or is withdrawn.
+	forceSucceeded func()
 
 	inTouch   env.Time // when a peer was last heard, or Never if none has been since a start began or was forced
 	suspected env.Time // when a peer was found to hold an overdue block; Never once answers have cleared that

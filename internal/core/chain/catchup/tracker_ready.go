@@ -152,12 +152,14 @@ func (tr *Tracker) Review() {
 	} else {
 		tr.reviewLapse()
 	}
+	tr.settleForce()
 }
 
 // ForceReady is the operator's word that no further peer is to be waited for. The node gets ready as soon
 // as its store allows, and stays so until it has a new cause not to be. Call NoticeSleep first.
-func (tr *Tracker) ForceReady() {
-	tr.memory.WaiveSilent()
+// The command succeeds if the node is ready before WithdrawForce. Only then are silent contacts waived, and succeeded called.
+func (tr *Tracker) ForceReady(succeeded func()) {
+	tr.forceSucceeded = succeeded
 	if tr.start != nil {
 		tr.start.forced = true
 		tr.reviewStart()
@@ -165,11 +167,22 @@ func (tr *Tracker) ForceReady() {
 		tr.sync.Advance(log.KeptUp)
 		tr.suspected = env.Never
 	}
+	tr.settleForce()
 }
 
-// WithdrawForce takes back a ForceReady that the store has kept from taking effect. The operator is told that it
-// failed, so it must not take effect when the disk recovers.
+// settleForce gives a pending ForceReady its effect, if the node is ready.
+func (tr *Tracker) settleForce() {
+	if succeeded := tr.forceSucceeded; succeeded != nil && tr.sync.Ready() {
+		tr.forceSucceeded = nil
+		tr.memory.WaiveSilent()
+		succeeded()
+	}
+}
+
+// WithdrawForce takes back a ForceReady that has not made the node ready. The operator is told that it
+// failed, so it must not take effect when the disk recovers or the node catches up.
 func (tr *Tracker) WithdrawForce() {
+	tr.forceSucceeded = nil
 	if s := tr.start; s != nil {
 		s.forced = false
 	}

@@ -312,7 +312,7 @@ func (tr *Tracker) endStart() {
 	} else {
 		tr.node.Env.Log.Info("the node is ready", "after", (tr.node.Now() - s.since).Round(time.Millisecond), "forced", s.forced)
 	}
-	tr.keys.TakePlaces(s.forced)
+	tr.keys.TakePlaces(s.forced && tr.sync.Ready()) // otherwise the command may yet fail
 	tr.keeper.Run()
 }
 

@@ -32,9 +32,8 @@ func (c *Chain) relist() {
 		defer c.locate(sumOf(keys), c.node.Network.Unlisted(keys))
 	}
 	earlier := c.node.Network.Producers
-	if c.node.Network = n; changed {
-		c.catchup.Endings.NoteDepartures(earlier)
-	}
+	c.node.Network = n
+	c.catchup.Endings.NoteDepartures(earlier)
 	c.heads.CompareClosed()
 	for _, l := range c.logs.Relist() {
 		var lastAwaited uint64

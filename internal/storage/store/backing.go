@@ -173,10 +173,10 @@ func (s *Store) SavedWhileListed(producer ident.Key) (all, cutOff uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := s.index.of(producer)
-	if h.removal.Ceiling == 0 || len(h.entries) == 0 {
+	if !h.hasLeft() || len(h.entries) == 0 {
 		return 0, 0
 	}
-	noticed := s.index.noticed(h)
+	noticed := h.departure.Left
 	return h.whileListed.at(h, noticed), h.whileCutOff.at(h, min(noticed, s.space.cutOffUntil))
 }
 
@@ -203,7 +203,7 @@ func (w *watermark) at(h *history, clock time.Duration) uint64 {
 func (s *Store) notesUnwritten() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return !slices.Equal(s.space.tenures, s.writtenTenures) || s.space.cutOffUntil != s.writtenCutOff
+	return !slices.Equal(s.space.tenures, s.writtenTenures) || s.space.cutOffUntil != s.writtenCutOff || len(s.index.departures.unwritten) > 0
 }
 
 // backed reports whether a block is taken whatever its key's share. With it the key would hold so many bytes, and leave so many free.

@@ -1,13 +1,16 @@
 package store_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -24,6 +27,11 @@ func openAt(t *testing.T, disk *memfs.FS, now env.Time) *store.Store {
 	return s
 }
 
+// remove gives a store lists in which Bob is the only producer.
+func remove(s *store.Store, now env.Time, former ...ident.Key) {
+	s.NoteLists(&network.Network{Producers: []ident.Key{st.Bob}, Former: former}, nil, now)
+}
+
 func TestTheTimesOfManyKeysOutliveAPowerCut(t *testing.T) {
 	keys, r := make([]ident.Key, 50_000), rand.New(rand.NewPCG(1, 0))
 	for i := range keys {
@@ -31,10 +39,10 @@ func TestTheTimesOfManyKeysOutliveAPowerCut(t *testing.T) {
 	}
 	disk := memfs.New()
 	s := openAt(t, disk, 0)
-	s.NoteDeparted(keys[1:], onlyBob, 0)
+	remove(s, 0, keys[1:]...)
 	st.Must(t, s.SyncDepartures(0))
 	s.PutOffSeals(time.Minute, 10*time.Minute)
-	s.NoteDeparted(keys[:len(keys)-1], onlyBob, 10*time.Minute)
+	remove(s, 10*time.Minute, keys[:len(keys)-1]...)
 	st.Must(t, s.SyncDepartures(10*time.Minute))
 	for _, clean := range []bool{false, true, false} {
 		if clean {
@@ -57,20 +65,74 @@ func TestTheTimesOfManyKeysOutliveAPowerCut(t *testing.T) {
 func TestAnEarlierReleasesRemovalKeepsItsDeadline(t *testing.T) {
 	disk := memfs.New()
 	s := openAt(t, disk, 0)
-	s.NoteDeparted([]ident.Key{st.Alice}, onlyBob, 0)
+	remove(s, 0, st.Alice)
 	st.Must(t, s.SyncDepartures(0))
-	files, err := disk.List()
-	st.Must(t, err)
-	journal, err := vfs.ReadFile(disk, files, "heads.log")
-	st.Must(t, err)
 	change := fmt.Appendf(nil, `C{"clock_ns":%d,"begun":true,"removals":[{"producer":"%s","deadline_ns":%d,"ceiling":900,"end":3,`+
 		`"unnoticed_ns":%d,"jury":[1,2,3,0,0,0,0,0],"hearing_ns":5}]}`, 3*time.Hour, st.Alice, 3*time.Hour+time.Minute, 2*time.Minute)
-	st.Must(t, vfs.Replace(disk, "heads.log", fmt.Appendf(nil, "%s\n%s %08x\n", journal, change, vfs.Sum(change))))
+	appendToHeads(t, disk, change)
 	for range 2 {
 		s = openAt(t, disk, 0)
-		s.NoteDeparted([]ident.Key{st.Alice}, onlyBob, 0)
+		remove(s, 0, st.Alice)
 		wantEqual(t, "its time", s.SealTime(st.Alice), 3*time.Minute+store.DefaultGrace)
 		wantEqual(t, "damaged files", s.Stats().DamagedFiles, 0)
 		st.Must(t, s.SyncDepartures(0))
 	}
+}
+
+func TestASealKeepsItsEndsUntilItsKeyIsAProducer(t *testing.T) {
+	end := func(seq uint64, sealed bool) []network.Retired {
+		return []network.Retired{{Key: st.Alice, Seq: seq, Hash: ident.Hash{1}, Lineage: 1, Sealed: sealed}}
+	}
+	alice, disk := []ident.Key{st.Alice}, memfs.New()
+	for i, step := range []struct {
+		lists  network.Network
+		quoted bool
+		phase  store.KeyPhase
+		ends   []network.Retired
+	}{
+		{network.Network{Retired: end(7, false)}, false, store.KeyOpen, end(7, false)},
+		{network.Network{Retired: end(8, true)}, true, store.KeySealed, end(8, true)},
+		{network.Network{Former: alice}, false, store.KeyOpen, nil},
+		{network.Network{Retired: end(8, true)}, false, store.KeySealed, end(8, true)},
+		{network.Network{Former: alice}, false, store.KeySealed, end(8, true)},
+		{network.Network{}, false, store.KeySealed, end(8, true)},
+		{network.Network{Retired: []network.Retired{{Key: st.Alice, Sealed: true}}}, true, store.KeySealed, end(8, true)},
+		{network.Network{Retired: end(5, false)}, false, store.KeySealed, end(5, true)},
+		{network.Network{Producers: alice}, false, store.KeyListed, nil},
+		{network.Network{Former: alice}, false, store.KeyOpen, nil},
+	} {
+		s := openAt(t, disk, 0)
+		s.NoteLists(&step.lists, func(ident.Key) bool { return step.quoted }, 0)
+		st.Must(t, s.SyncDepartures(0))
+		disk = disk.AfterPowerLoss(rand.New(rand.NewPCG(1, 0)))
+		if got := openAt(t, disk, 0).KeyState(st.Alice); got.Phase != step.phase || !slices.Equal(got.Ends, step.ends) {
+			t.Fatalf("after step %d the state is %+v", i, got)
+		}
+	}
+}
+
+// Earlier releases know a key that has left by its first eight bytes.
+func TestDeparturesByNameGoToTheirWholeKeys(t *testing.T) {
+	disk := memfs.New()
+	st.Must(t, openAt(t, disk, 0).BeginAfter())
+	names, _ := json.Marshal(slices.Concat(st.Alice[:8], st.Bob[:8]))
+	appendToHeads(t, disk, fmt.Appendf(nil, `C{"clock_ns":0,"begun":true,"departures":{"paused_ns":0,"keys":{"%d":%s}}}`, time.Minute, names))
+	st.Must(t, openAt(t, disk, 0).Close()) // before any lists
+	for range 2 {
+		s := openAt(t, disk, 0)
+		remove(s, 0, st.Alice)
+		wantEqual(t, "its time", s.SealTime(st.Alice), time.Minute)
+		st.Must(t, s.SyncDepartures(0))
+	}
+	s := openAt(t, disk, 0)
+	s.NoteLists(&network.Network{Former: []ident.Key{st.Bob}}, nil, 0)
+	wantEqual(t, "the time of a key that was a producer in between", s.SealTime(st.Bob), openFor)
+}
+
+func appendToHeads(t *testing.T, disk *memfs.FS, change []byte) {
+	files, err := disk.List()
+	st.Must(t, err)
+	journal, err := vfs.ReadFile(disk, files, "heads.log")
+	st.Must(t, err)
+	st.Must(t, vfs.Replace(disk, "heads.log", fmt.Appendf(nil, "%s\n%s %08x\n", journal, change, vfs.Sum(change))))
 }

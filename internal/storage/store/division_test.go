@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/storage/blocklog"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -73,16 +74,23 @@ func (d *division) relist() {
 	}
 	d.s.SetProducers(count, func(key ident.Key) bool { return slices.Contains(listed, key) })
 	d.s.NoteList(listed, d.now)
+	var lists network.Network
 	for _, k := range d.tenants {
 		was := k.listed
 		if k.listed = slices.Contains(listed, k.key); k.listed {
 			k.removed, k.late, k.most = false, 0, max(k.most, dividedRoom/int64(count))
-			st.Must(d.T, d.s.SetRemovals(store.Removal{Producer: k.key}))
 		} else if was {
 			k.removed = true
-			st.Must(d.T, d.s.SetRemovals(store.Removal{Producer: k.key, Deadline: d.now + store.DefaultWindow, Ceiling: 1}))
+		}
+		if k.removed {
+			lists.Former = append(lists.Former, k.key)
+		} else { // also one that was never listed here, and so has no late blocks
+			lists.Producers = append(lists.Producers, k.key)
 		}
 	}
+	slices.SortFunc(lists.Producers, ident.Key.Compare)
+	d.s.NoteLists(&lists, nil, d.now)
+	st.Must(d.T, d.s.SyncDepartures(d.now))
 }
 
 // offer reports whether a key's next block was saved.

@@ -67,7 +67,7 @@ func TestWhatFormerKeysAddSharesOnePoolAcrossRestarts(t *testing.T) {
 	s := roomFor60(t, disk)
 	for i := range 10 {
 		s.SetProducers(1, onlyBob)
-		st.Must(t, s.SetRemovals(store.Removal{Producer: keyOf(i), Deadline: store.DefaultWindow, Ceiling: 1000}))
+		remove(s, 0, keyOf(i))
 		taken(s, keyOf(i))
 		st.Must(t, s.Close())
 		s = roomFor60(t, disk)
@@ -127,7 +127,7 @@ func returner(t *testing.T, before int) *store.Store {
 	s = roomFor60(t, disk.Clone())
 	s.SetProducers(1, onlyBob, st.Alice)
 	s.NoteList([]ident.Key{st.Bob}, time.Second)
-	st.Must(t, s.SetRemovals(store.Removal{Producer: st.Alice, Deadline: time.Second + store.DefaultWindow, Ceiling: 1000}))
+	remove(s, time.Second, st.Alice)
 	return s
 }
 
@@ -165,7 +165,7 @@ func TestLateBlocksTakeNothingFromTheOnlyProducer(t *testing.T) {
 	knownbug.Expect(t, "the producer's blocks")
 	s := roomFor60(t, memfs.New())
 	s.SetProducers(1, onlyBob)
-	st.Must(t, s.SetRemovals(store.Removal{Producer: st.Alice, Deadline: store.DefaultWindow, Ceiling: 1000}))
+	remove(s, 0, st.Alice)
 	taken(s, st.Alice)
 	wantEqual(t, "the producer's blocks", taken(s, st.Bob), 60)
 }

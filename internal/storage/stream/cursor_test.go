@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -112,7 +113,9 @@ func FuzzCursor(f *testing.F) {
 func TestACheckpointLeavesOutAKeyOfWhichNoBlockCanBeDelivered(t *testing.T) {
 	for name, add := range map[string]func(*store.Store) error{
 		"removed before it published": func(s *store.Store) error {
-			return s.SetRemovals(store.Removal{Producer: st.Bob, Deadline: store.DefaultWindow, Ceiling: 1})
+			sealed := network.Retired{Key: st.Bob, Seq: 2, Hash: ident.Hash{1}, Lineage: 1, Sealed: true}
+			s.NoteLists(&network.Network{Producers: []ident.Key{st.Alice}, Retired: []network.Retired{sealed}}, func(ident.Key) bool { return false }, 0)
+			return nil
 		},
 		"known by a header": func(s *store.Store) error { return s.SaveHeaders(st.Chain(st.Bob, 2)[1].Header) },
 	} {

@@ -55,7 +55,7 @@ func newEndings(g ground, agreement *Agreement) *Endings {
 	}
 }
 
-// NoteDepartures opens the keys that have left by the node's lists, which are new. It comes before the logs are classified.
+// NoteDepartures gives each key the state that follows from the node's lists, which are new. It comes before the logs are classified.
 func (es *Endings) NoteDepartures(earlierProducers []ident.Key) {
 	n := es.node.Network
 	for _, key := range n.Unlisted(earlierProducers) {
@@ -63,7 +63,7 @@ func (es *Endings) NoteDepartures(earlierProducers []ident.Key) {
 			es.dropped[wire.ProducerOf(key)] = key
 		}
 	}
-	es.node.Store.NoteDeparted(n.Departed(), n.IsProducer, es.node.Now())
+	es.node.Store.NoteLists(n, es.agreement.OnlyQuoted, es.node.Now())
 }
 
 // Review lets the open keys' time run, unless the node is in an initial sync.

@@ -101,7 +101,7 @@ func (kp *Keeper) Run() {
 	})
 }
 
-// unsavedHeads returns a change that writes the bases, latest headers and removals found so far, or nil if none
+// unsavedHeads returns a change that writes the bases and latest headers found so far, or nil if none
 // is due. A new store gets all its bases at once, because its streams start with the first.
 func (kp *Keeper) unsavedHeads() func() error {
 	begun := kp.node.Store.Begun()
@@ -109,16 +109,11 @@ func (kp *Keeper) unsavedHeads() func() error {
 		return nil
 	}
 	var (
-		bases    []store.Position
-		headers  []*block.Header
-		removals []store.Removal
-		skips    []store.Skip
+		bases   []store.Position
+		headers []*block.Header
+		skips   []store.Skip
 	)
-	kp.logs.EachUnsaved(func(l *log.Log) bool {
-		removal, unsaved := kp.logs.UnsavedRemoval(l)
-		if unsaved {
-			removals = append(removals, removal)
-		}
+	kp.logs.EachUnsaved(func(l *log.Log) {
 		if l.NewBase != nil {
 			bases = append(bases, *l.NewBase)
 			if skip := kp.logs.SkipOf(l.Key); skip != nil {
@@ -128,16 +123,12 @@ func (kp *Keeper) unsavedHeads() func() error {
 		if l.NewLatest != nil && (l.NewBase != nil || kp.node.Now()-l.NewLatestAt >= log.HeaderWait) {
 			headers = append(headers, l.NewLatest)
 		}
-		return unsaved
 	})
-	if begun && len(bases)+len(headers)+len(removals) == 0 {
+	if begun && len(bases)+len(headers) == 0 {
 		return nil
 	}
 	return func() error {
 		if err := kp.node.Store.SaveHeaders(headers...); err != nil {
-			return err
-		}
-		if err := kp.node.Store.SetRemovals(removals...); err != nil {
 			return err
 		}
 		if err := kp.node.Store.SetSkips(skips...); err != nil {

@@ -101,11 +101,12 @@ func (sv *Saver) Review() {
 	}
 }
 
-// DropForbidden gives up the bodies of unlisted producers that wait for the disk, and the withheld ones that new lists rule out.
+// DropForbidden gives up the bodies that wait for the disk, and that the lists rule out by now. A body that came while its
+// key was open stays, unless a list has sealed that key or the trusted nodes' word on it is awaited.
 func (sv *Saver) DropForbidden() {
 	withholds := sv.Withholds()
 	sv.queue = slices.DeleteFunc(sv.queue, func(w *Want) bool {
-		sealedOut := withholds && !w.refills && !sv.endings.Permits(w.Log, w.Header)
+		sealedOut := (withholds || w.Log.Sealed) && !w.refills && !sv.endings.Permits(w.Log, w.Header)
 		if !w.Log.Unlisted && !sealedOut {
 			return false
 		}
@@ -310,6 +311,9 @@ func (sv *Saver) finishSaves(batch []*Want, errs []error) {
 		sv.node.Env.Log.Info("blocks are being saved again")
 	}
 	sv.err, sv.backlog = failure, failure != nil || sv.backlog && len(sv.queue) > 0
+	if failure != nil {
+		sv.DropForbidden() // the lists may have changed during the write
+	}
 }
 
 // noteRefusal acts on the store's answer to a save, if that is for lack of room.

@@ -27,11 +27,10 @@ type Log struct {
 	Key      ident.Key
 	Name     wire.Producer
 	Unlisted bool // it has left the lists, and the log is no longer in use
-	// Retired has the ends that the lists name, the highest first. A key that has left without one is Former.
+	// These follow from the key's store.KeyState. Retired has its named ends, the highest first. A key that has left without one is Former.
 	Retired []network.Retired
 	Former  bool
-	Sealed  bool          // by the lists
-	removal store.Removal // what the store is to keep of a key that has left
+	Sealed  bool // by a list, and not by time
 
 	// The store's state, as of the last refresh. Invariant: base-1 <= through <= top.
 	Base     uint64 // history begins here

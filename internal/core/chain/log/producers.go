@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // keysIn yields the keys in a range of names that are listed, former or retired.
@@ -75,16 +76,9 @@ func (ls *Set) WinsName(from *peer.Peer, h *block.Header) bool {
 // classify notes whether a producer may still publish.
 func (ls *Set) classify(l *Log) {
 	key, listed := ls.Listed(l.Name)
-	wasClosed := l.Closed()
-	l.Retired, l.Sealed, l.Unlisted = nil, false, !listed || key != l.Key
-	for i, _ := slices.BinarySearchFunc(ls.retiredKeys, l.Key, ident.Key.Compare); i < len(ls.retired) && ls.retired[i].Key == l.Key; i++ {
-		if l.Sealed = ls.retired[i].Sealed; ls.retired[i].Seq > 0 || !l.Sealed {
-			l.Retired = append(l.Retired, ls.retired[i])
-		}
-	}
-	if l.Former = l.Retired == nil && !ls.node.Network.IsProducer(l.Key); l.Closed() && !wasClosed {
-		ls.beginRemoval(l)
-	}
+	state := ls.node.Store.KeyState(l.Key)
+	l.Retired, l.Sealed, l.Unlisted = state.Ends, state.Phase == store.KeySealed, !listed || key != l.Key
+	l.Former = l.Retired == nil && !ls.node.Network.IsProducer(l.Key)
 }
 
 // Named returns the log of a listed producer, which it makes if need be, or nil.
@@ -105,8 +99,6 @@ func (ls *Set) Open(key ident.Key) *Log {
 	ls.made++
 	ls.byName[l.Name] = l
 	ls.classify(l)
-	ls.recallRemoval(l)
-	ls.saveRemoval(l)
 	ls.observer.Opened(l)
 	ls.Refresh(l)
 	ls.loadUncontested(l)
@@ -143,16 +135,14 @@ func (ls *Set) enter(l *Log) {
 
 // Relist classifies all logs by the node's lists, which have changed. It returns those that this has closed, in no order.
 func (ls *Set) Relist() (departed []*Log) {
-	ls.retired = network.JoinRetired(ls.node.Network.Retired)
 	ls.retiredKeys = nil
-	for _, r := range ls.retired {
+	for _, r := range network.JoinRetired(ls.node.Network.Retired) {
 		ls.retiredKeys = append(ls.retiredKeys, r.Key)
 	}
 	for name, l := range ls.byName {
 		key, listed := ls.Listed(name)
 		closed, unlisted := l.Closed(), l.Unlisted
 		ls.classify(l)
-		ls.saveRemoval(l)
 		if l.Closed() && !closed {
 			departed = append(departed, l)
 		}

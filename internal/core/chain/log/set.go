@@ -3,7 +3,6 @@ package log
 import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
-	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -20,12 +19,11 @@ type Set struct {
 
 	byName      map[wire.Producer]*Log
 	published   []*Log             // those with a header, in order of name
-	retired     []network.Retired  // in order of key
-	retiredKeys []ident.Key        // likewise
+	retiredKeys []ident.Key        // in order
 	proven      map[ident.Key]bool // the keys that have won their names by a header
 	// sums has the XOR of the logs' sums for each range of names down to cachedDepth.
 	sums     map[ident.Subtree]sums
-	unsaved  []*Log          // those with a base, a latest header or a removal that the store may lack
+	unsaved  []*Log          // those with a base or a latest header that the store may lack
 	capped   []*block.Header // one version of each of the latest numbers to become full
 	revision uint64          // of the store, up to which the logs have been refreshed
 	skips    skips

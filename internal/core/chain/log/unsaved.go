@@ -8,7 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// SaveSoon has a log's new base, latest header or removal written.
+// SaveSoon has a log's new base or latest header written.
 func (ls *Set) SaveSoon(l *Log) {
 	if !l.dirty {
 		l.dirty, ls.unsaved = true, append(ls.unsaved, l)
@@ -37,12 +37,13 @@ func (ls *Set) KeepTorn() {
 }
 
 // EachUnsaved refreshes the logs that were given to SaveSoon, and calls collect with each. A log stays
-// among them while its base or latest header is unsaved, or collect reports that something else is.
-func (ls *Set) EachUnsaved(collect func(*Log) (unsaved bool)) {
+// among them while its base or latest header is unsaved.
+func (ls *Set) EachUnsaved(collect func(*Log)) {
 	var left []*Log
 	for _, l := range ls.unsaved {
 		ls.Refresh(l)
-		if l.dirty = collect(l) || l.NewBase != nil || l.NewLatest != nil; l.dirty {
+		collect(l)
+		if l.dirty = l.NewBase != nil || l.NewLatest != nil; l.dirty {
 			left = append(left, l)
 		}
 	}

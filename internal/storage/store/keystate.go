@@ -1,0 +1,202 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
+)
+
+// KeyPhase is how far a key has left the producers.
+type KeyPhase uint8
+
+const (
+	// KeyListed is the phase of a producer, and of a key that the node does not know.
+	KeyListed KeyPhase = iota
+	// KeyOpen is the phase of a key that has left. Peers' word is enough for its blocks until KeyState.SealAt.
+	KeyOpen
+	// KeySealed is the phase of a key that a list has sealed. Only making it a producer ends that.
+	KeySealed
+)
+
+// KeyState is all that the node keeps of a key's departure.
+type KeyState struct {
+	Phase KeyPhase
+	// SealAt is when time seals the key unless the node pauses. It is Never for a listed key.
+	SealAt env.Time
+	// Ends are the last blocks of its branches, the highest first. A sealed key keeps them until others are named. Do not change the slice.
+	Ends []network.Retired
+	// Revocable says that the seal ends with the entries that make it.
+	Revocable bool
+}
+
+// departure is the stored state of a key that has left.
+type departure struct {
+	term
+	ends []network.Retired
+	// witness is the header on which the key's base last rose, if that is not kept as its latest.
+	witness *block.Header
+}
+
+// term is the part of a departure that many keys share.
+type term struct {
+	// Left is when the node learned of the departure, on the store's clock.
+	Left time.Duration `json:"left_ns"`
+	// SealAt is on the store's clock less the pauses. It is zero only for a key that has not left.
+	SealAt    time.Duration `json:"seal_at_ns"`
+	Sealed    bool          `json:"sealed,omitempty"`
+	Revocable bool          `json:"revocable,omitempty"`
+}
+
+func (t term) sealedForGood() bool { return t.Sealed && !t.Revocable }
+
+// sealBy brings SealAt forward.
+func (t *term) sealBy(at time.Duration) { t.SealAt = cmp.Or(min(t.SealAt, at), -1) }
+
+// under returns a departure once the lists have some entries for its key, at a time on the clock of SealAt.
+func (d departure) under(entries []network.Retired, revocable bool, now time.Duration) departure {
+	ends := slices.DeleteFunc(slices.Clone(entries), func(r network.Retired) bool { return r.Seq == 0 && r.Sealed })
+	if len(ends) > 0 || !d.sealedForGood() {
+		d.ends = ends
+	}
+	if !d.sealedForGood() {
+		d.Sealed = len(entries) > 0 && entries[0].Sealed
+		d.Revocable = d.Sealed && revocable
+	}
+	if d.sealedForGood() {
+		d.sealBy(now)
+	}
+	for i := range ends {
+		ends[i].Sealed = d.Sealed
+	}
+	if len(d.ends) == 0 {
+		d.ends = nil
+	}
+	return d
+}
+
+// NoteLists gives each key the state that follows from new lists. revocable tells the seals that last only while they are listed.
+//
+// A key that has newly left is open for a retention. It keeps its state until it is a producer again, or is in no list,
+// is not sealed and has no header here.
+func (s *Store) NoteLists(n *network.Network, revocable func(ident.Key) bool, now env.Time) {
+	entries := make(map[ident.Key][]network.Retired, len(n.Former))
+	for _, key := range n.Former {
+		entries[key] = nil
+	}
+	isRevocable := map[ident.Key]bool{}
+	for _, r := range network.JoinRetired(n.Retired) {
+		entries[r.Key], isRevocable[r.Key] = append(entries[r.Key], r), r.Sealed && revocable(r.Key)
+	}
+	s.update(func() {
+		x, d, clock := s.index, &s.index.departures, s.epoch+now
+		stays := func(key ident.Key) {
+			if _, named := entries[key]; !named && !n.IsProducer(key) {
+				entries[key] = nil
+			}
+		}
+		for key, h := range x.histories {
+			if h.latest != nil {
+				stays(key)
+			}
+		}
+		for key, old := range d.byKey {
+			if old.sealedForGood() {
+				stays(key)
+			}
+			if _, named := entries[key]; !named {
+				x.setDeparture(key, departure{})
+			}
+		}
+		for key, own := range entries {
+			old, known := d.byKey[key]
+			if !known {
+				old.term = d.newTerm(key, clock, x.retention)
+			}
+			if next := old.under(own, isRevocable[key], clock-d.paused); !known || next.term != old.term || !slices.Equal(next.ends, old.ends) {
+				x.setDeparture(key, next)
+			}
+		}
+		d.forgetNames()
+		for _, r := range n.Retired {
+			if d.byKey[r.Key].Sealed && r.Seq > 1 {
+				x.edit(r.Key) // streams are owed its blocks, even if no peer has a header
+			}
+		}
+	})
+}
+
+// setDeparture changes a key's state. The zero departure makes it a listed key.
+func (x *index) setDeparture(key ident.Key, next departure) {
+	x.departures.set(key, next)
+	if h := x.histories[key]; h != nil {
+		x.follow(h)
+		x.touch(h)
+	}
+}
+
+// KeyState returns a key's state.
+func (s *Store) KeyState(key ident.Key) KeyState {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	d, left := s.index.departures.byKey[key]
+	if !left {
+		return KeyState{Phase: KeyListed, SealAt: env.Never}
+	}
+	state := KeyState{Phase: KeyOpen, SealAt: d.SealAt + s.index.departures.paused - s.epoch, Ends: d.ends, Revocable: d.Revocable}
+	if d.Sealed {
+		state.Phase = KeySealed
+	}
+	return state
+}
+
+// SealTime returns the SealAt of a key's state.
+func (s *Store) SealTime(key ident.Key) env.Time { return s.KeyState(key).SealAt }
+
+// Departure returns a value that tells one departure of a key from another, and is greater for a later one. No pause changes it.
+func (s *Store) Departure(key ident.Key) time.Duration {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.index.departures.byKey[key].SealAt
+}
+
+// SealBy brings a key's SealTime forward, if the key has left.
+func (s *Store) SealBy(key ident.Key, by env.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d := &s.index.departures
+	if state, left := d.byKey[key]; left && s.epoch+by-d.paused < state.SealAt {
+		state.sealBy(s.epoch + by - d.paused)
+		s.index.setDeparture(key, state)
+	}
+}
+
+// PutOffSeals takes a time up to now in which the node could not catch up, and which so does not count.
+func (s *Store) PutOffSeals(by time.Duration, now env.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if d := &s.index.departures; len(d.byKey) > 0 {
+		d.paused, d.pausedTo = d.paused+by, s.epoch+now
+	}
+}
+
+// KeepWitness keeps the header on which the base of a key that has left is rising. Unlike a latest header, it lets no block in.
+func (s *Store) KeepWitness(h *block.Header) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if state, left := s.index.departures.byKey[h.Producer]; left {
+		state.witness = new(*h)
+		s.index.setDeparture(h.Producer, state)
+	}
+}
+
+// Witness returns what KeepWitness was last given for a key, or nil.
+func (s *Store) Witness(key ident.Key) *block.Header {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.index.departures.byKey[key].witness
+}

@@ -1,6 +1,9 @@
 //! Publishing blocks.
 
-use std::time::{Duration, Instant};
+use std::{
+    hash::{BuildHasher, RandomState},
+    time::{Duration, Instant, SystemTime},
+};
 
 use bytes::Bytes;
 use reqwest::{Method, Url};
@@ -52,14 +55,31 @@ impl Draft {
         Self { patience, ..self }
     }
 
-    fn add_query(&self, url: &mut Url, seq: u64, wait: Duration) {
+    fn add_query(&self, url: &mut Url, name: &Name, wait: Duration) {
         let label = percent_encoding::percent_encode(&self.label, percent_encoding::NON_ALPHANUMERIC);
         let producer = self.producer.map(|key| format!("&producer={key}")).unwrap_or_default();
-        url.set_query(Some(&format!(
-            "seq={seq}&label={label}&replace={}&wait={}{producer}",
-            self.replace,
-            millis(wait)
-        )));
+        let name = match name {
+            Name::Seq(seq) => format!("seq={seq}"),
+            Name::Request { id, retry } => format!("request={id}&retry={retry}"),
+        };
+        url.set_query(Some(&format!("{name}&label={label}&replace={}&wait={}{producer}", self.replace, millis(wait))));
+    }
+}
+
+/// What makes all tries of a publish one block.
+enum Name {
+    Seq(u64),
+    /// The node picks the number. `retry` says that an earlier try may have made the block.
+    Request {
+        id: String,
+        retry: bool,
+    },
+}
+
+impl Name {
+    fn new_request() -> Self {
+        let random = || RandomState::new().hash_one(SystemTime::now());
+        Self::Request { id: format!("{:016x}{:016x}", random(), random()), retry: false }
     }
 }
 
@@ -81,12 +101,16 @@ impl Client {
     /// It tries again while the node is busy, down or not ready. The same number and draft never make two blocks, so
     /// after any error it is safe to call again. With [`Code::Pending`] the block is saved, and keeps spreading.
     pub async fn publish(&self, seq: u64, draft: &Draft) -> Result<Confirmed> {
-        self.offer(seq, draft, true).await
+        self.offer(Name::Seq(seq), draft, true).await
     }
 
     /// Is [`publish`](Self::publish), but returns once the block is on this node's disk.
     pub async fn submit(&self, seq: u64, draft: &Draft) -> Result<BlockId> {
-        match self.offer(seq, draft, false).await {
+        self.save(Name::Seq(seq), draft).await
+    }
+
+    async fn save(&self, name: Name, draft: &Draft) -> Result<BlockId> {
+        match self.offer(name, draft, false).await {
             Ok(confirmed) => Ok(confirmed.id),
             Err(Error::Refused(refusal)) => match (refusal.code, refusal.block) {
                 (Code::Pending, Some(id)) => Ok(id),
@@ -96,28 +120,36 @@ impl Client {
         }
     }
 
-    async fn offer(&self, seq: u64, draft: &Draft, confirm: bool) -> Result<Confirmed> {
+    async fn offer(&self, mut name: Name, draft: &Draft, confirm: bool) -> Result<Confirmed> {
         let began = Instant::now();
         let left = || draft.patience.saturating_sub(began.elapsed());
+        let mut pending = None;
         loop {
             let (mut url, wait) = (self.url(&["blocks"]), if confirm { left() } else { Duration::ZERO });
-            draft.add_query(&mut url, seq, wait);
+            draft.add_query(&mut url, &name, wait);
             let cause = match self.call(self.request_to(Method::POST, url).body(draft.body.clone()), wait).await {
-                Err(cause) if cause.is_transient() => cause,
+                // A node that stops tells those who wait that their blocks are pending.
+                Err(cause) if cause.is_transient() || confirm && cause.code() == Some(Code::Pending) => cause,
                 settled => return settled,
             };
+            if let Name::Request { retry, .. } = &mut name {
+                *retry |= !matches!(cause.code(), Some(Code::Busy | Code::NotReady));
+            }
             let named = if let Error::Refused(refusal) = &cause { refusal.retry_after_s } else { None };
             let pause = named.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()).unwrap_or(PAUSE);
             if pause >= left() {
-                return Err(cause);
+                return Err(pending.unwrap_or(cause));
             }
-            log::debug!("publishing block {seq} again in {pause:?}: {cause}");
+            log::debug!("publishing again in {pause:?}: {cause}");
+            if cause.code() == Some(Code::Pending) {
+                pending = Some(cause);
+            }
             tokio::time::sleep(pause).await;
         }
     }
 }
 
-/// Publishes for one key, and finds the numbers itself.
+/// Publishes for one key, and leaves the numbers to the node.
 ///
 /// It suits proposals, which their labels identify. A draft that you give twice makes two blocks. Where that would do
 /// harm, store the number with your state, and use [`Client::publish`].
@@ -125,14 +157,13 @@ impl Client {
 pub struct Producer {
     node: Client,
     key: Key,
-    next: Option<u64>,
     replaces: bool,
 }
 
 impl Producer {
     /// The producer of the node's own key, or of one of its signers.
     pub fn new(node: &Client, key: Key) -> Self {
-        Self { node: node.clone(), key, next: None, replaces: false }
+        Self { node: node.clone(), key, replaces: false }
     }
 
     /// Has it sign a number again if that block is lost, or if a crash came between its signature and its saving.
@@ -150,19 +181,11 @@ impl Producer {
         const REDIRECTIONS: usize = 4;
 
         let mut draft = draft.producer(self.key);
-        let mut seq = match self.next.take() {
-            Some(next) => next,
-            None => self.node.status().await?.heads.iter().find(|h| h.producer == self.key).map_or(0, |h| h.known) + 1,
-        };
-        let mut left = REDIRECTIONS;
+        let (mut name, mut left) = (Name::new_request(), REDIRECTIONS);
         loop {
-            let refusal = match self.node.submit(seq, &draft).await {
-                Ok(id) => {
-                    self.next = Some(id.seq + 1);
-                    return Ok(id);
-                }
+            let refusal = match self.node.save(name, &draft).await {
                 Err(Error::Refused(refusal)) if left > 0 => refusal,
-                Err(cause) => return Err(cause),
+                settled => return settled,
             };
             let other = match refusal.code {
                 Code::WrongSeq | Code::Ambiguous => refusal.next,
@@ -171,7 +194,7 @@ impl Producer {
                 _ => None,
             };
             draft.replace = matches!(refusal.code, Code::Signed | Code::LostBlock);
-            (seq, left) = (other.ok_or(Error::Refused(refusal))?, left - 1);
+            (name, left) = (Name::Seq(other.ok_or(Error::Refused(refusal))?), left - 1);
         }
     }
 }

@@ -1,9 +1,9 @@
 //! Casting and reading votes.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     fmt, mem,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
@@ -16,8 +16,10 @@ use crate::client::{Outage, PAUSE, millis};
 use crate::encoding::{Base64, Time};
 use crate::{Client, Hash, Key, Proof, Result, Vote, events::Events};
 
-/// How far a vote's time can be from when a node takes it: 20 s back, and 5 s ahead.
-const LATEST_VOTE: Duration = Duration::from_secs(25);
+/// How old a vote can be when a node sends it: 20 s until the node has it, and 5 s in the window.
+const OLDEST_VOTE: Duration = Duration::from_secs(25);
+/// How far a vote's time can be ahead of the node's clock.
+const EARLIEST_VOTE: Duration = Duration::from_secs(5);
 
 /// How votes are cast.
 #[derive(Clone, Copy, Debug, Default)]
@@ -89,6 +91,7 @@ pub enum Cause {
     /// No peer has shown the node what was cast then.
     Unknown,
     /// The connection to the node broke, as at its restart. The new one begins 5 s back, so often none is lost.
+    /// The time covers all of the old connection, since a node reports a partition's losses only once that heals.
     Disconnected,
     /// A cause of a later release.
     #[serde(other)]
@@ -118,9 +121,9 @@ impl Client {
     ///
     /// This fails if the node is down. From then on the stream reconnects by itself.
     pub async fn votes(&self, options: VoteOptions) -> Result<Votes> {
-        let heard = SystemTime::now();
+        let opened = SystemTime::now();
         let events = Some(connect(self, &options).await?);
-        let reader = Reader { node: self.clone(), options, events, heard, seen: Seen::new() };
+        let reader = Reader { node: self.clone(), options, events, opened, seen: Seen::default() };
         let all = stream::unfold(reader, |mut reader| async { Some((reader.next().await, reader)) });
         Ok(Votes(all.boxed()))
     }
@@ -153,8 +156,8 @@ struct Reader {
     node: Client,
     options: VoteOptions,
     events: Option<Events>,
-    /// When the stream was opened, or the time of its last vote. Unlike the clock, that allows for a reader that lags.
-    heard: SystemTime,
+    /// When the last connection was opened.
+    opened: SystemTime,
     seen: Seen,
 }
 
@@ -197,18 +200,18 @@ impl Reader {
     async fn read(&mut self) -> Result<Option<VoteEvent>> {
         let Some(events) = &mut self.events else {
             tokio::time::sleep(PAUSE).await;
+            let opened = SystemTime::now();
             self.events = Some(connect(&self.node, &self.options).await?);
             let to = SystemTime::now();
-            let from = mem::replace(&mut self.heard, to).min(to) - LATEST_VOTE;
+            let from = mem::replace(&mut self.opened, opened).min(to) - OLDEST_VOTE;
             return Ok(Some(VoteEvent::Missed(Missed { count: Count::Unknown, from, to, cause: Cause::Disconnected })));
         };
         let (name, data) = events.next().await?;
         Ok(match name.as_str() {
             "vote" => {
                 let VoteData { voter, id, data, time: Time(time), signed, signature } = serde_json::from_str(&data)?;
-                self.heard = time;
                 let vote = Vote { proof: Proof::new(voter, signed.0, signature.0), id, time, data: data.0 };
-                self.seen.insert(id).then_some(VoteEvent::Vote(vote))
+                self.seen.insert(id, time).then_some(VoteEvent::Vote(vote))
             }
             "missed" => {
                 let MissedData { count, exact, from: Time(from), to: Time(to), cause } = serde_json::from_str(&data)?;
@@ -224,23 +227,35 @@ impl Reader {
     }
 }
 
-/// The IDs of at least the last [`LATEST_VOTE`], which a new connection may repeat.
-struct Seen {
-    newer: HashSet<Hash>,
-    older: HashSet<Hash>,
-    turned: Instant,
-}
+/// The IDs that a new connection may repeat, by the second in which their votes were signed.
+///
+/// It goes by the votes' times and not by the clock, since a repeat waits in the socket for as long as the program does not read.
+#[derive(Default)]
+struct Seen(BTreeMap<u64, HashSet<Hash>>);
 
 impl Seen {
-    fn new() -> Self {
-        Self { newer: HashSet::new(), older: HashSet::new(), turned: Instant::now() }
-    }
-
-    /// Reports whether the ID is new.
-    fn insert(&mut self, id: Hash) -> bool {
-        if self.turned.elapsed() > LATEST_VOTE {
-            (self.older, self.turned) = (mem::take(&mut self.newer), Instant::now());
+    /// Reports whether the vote is new.
+    fn insert(&mut self, id: Hash, time: SystemTime) -> bool {
+        let second = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        while let Some(oldest) = self.0.first_entry()
+            && oldest.key() + (OLDEST_VOTE + EARLIEST_VOTE).as_secs() < second
+        {
+            oldest.remove();
         }
-        !self.older.contains(&id) && self.newer.insert(id)
+        self.0.entry(second).or_default().insert(id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ids_are_kept_for_as_long_as_their_votes_can_come() {
+        let (mut seen, first) = (Seen::default(), Hash::of("first"));
+        let at = |second: u64| SystemTime::UNIX_EPOCH + Duration::from_secs(1000 + second);
+        assert!(seen.insert(first, at(0)) && seen.insert(Hash::of("ahead"), at(30)));
+        assert!(!seen.insert(first, at(0)), "a vote of a new connection's window came twice");
+        assert!(seen.insert(Hash::of("later"), at(31)) && seen.insert(first, at(0)), "nothing is forgotten");
     }
 }

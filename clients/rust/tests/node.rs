@@ -398,6 +398,60 @@ async fn a_producer_overrules_the_guard_only_if_it_is_told_to() {
 }
 
 #[tokio::test]
+async fn a_producer_makes_a_block_of_bytes_that_the_key_has_had() {
+    let (_network, node) = alone("", &[]).await;
+    let mut producer = Producer::new(&node.client, node.key);
+    assert_eq!(producer.submit(draft("empty")).await.unwrap().seq, 1);
+    node.client.publish(2, &draft("empty")).await.unwrap();
+    assert_eq!(producer.submit(draft("empty")).await.unwrap().seq, 3);
+}
+
+#[tokio::test]
+async fn a_producer_waits_for_a_node_that_is_down() {
+    let (_network, mut node) = alone("", &[]).await;
+    node.client.publish(1, &draft("empty")).await.unwrap();
+    node.kill();
+    let mut producer = Producer::new(&node.client, node.key);
+    let (submitted, ()) = tokio::join!(biased; producer.submit(draft("empty")), node.start(&[]));
+    assert_eq!(submitted.unwrap().seq, 2);
+}
+
+#[tokio::test]
+async fn a_publish_outlasts_a_clean_restart() {
+    let network = Network::new();
+    let mut node = network.node("a");
+    network.write(&[node.key], "confirmations = 1");
+    node.start(&[]).await;
+    node.force_ready();
+    let client = node.client.clone();
+    let publishing = tokio::spawn(async move { client.publish(1, &draft("one")).await });
+    until("the block", async || node.client.status().await.unwrap().heads.iter().any(|head| head.seq == 1)).await;
+    node.stop();
+    network.write(&[node.key], "confirmations = 0");
+    node.start(&[]).await;
+    assert_eq!(soon("the publish", publishing).await.unwrap().unwrap().id.seq, 1);
+}
+
+/// A node may still owe reports of losses from long before the last vote that it sent.
+#[tokio::test]
+async fn a_break_in_the_votes_covers_the_whole_connection() {
+    let folder = Network::new();
+    let time = jiff::Timestamp::try_from(SystemTime::now() + Duration::from_secs(100)).unwrap();
+    let hash = Hash::of("aye");
+    let vote = serde_json::json!({ "voter": hash, "id": hash, "time": time.to_string(), "data": "", "signed": "", "signature": "" });
+    let events = ([("content-type", "text/event-stream")], format!("event: vote\ndata: {vote}\n\n"));
+    let node = axum::Router::new().fallback(async move || events);
+    let listener = tokio::net::UnixListener::bind(folder.path("api.sock")).unwrap();
+    tokio::spawn(axum::serve(listener, node).into_future());
+
+    let mut votes = Client::unix(folder.path("")).unwrap().votes(VoteOptions::default()).await.unwrap();
+    let oldest = SystemTime::now() - Duration::from_secs(25);
+    assert!(matches!(soon("the vote", votes.next()).await.unwrap(), VoteEvent::Vote(_)));
+    let VoteEvent::Missed(missed) = soon("the break", votes.next()).await.unwrap() else { panic!("a repeat") };
+    assert!(missed.cause == Cause::Disconnected && missed.from <= oldest, "{missed:?}");
+}
+
+#[tokio::test]
 async fn members_change_and_a_key_retires() {
     let (_network, node) = alone("", &[]).await;
     let (client, other) = (&node.client, SecretKey::from_seed([9; 32]).public());

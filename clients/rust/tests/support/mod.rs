@@ -179,6 +179,13 @@ impl Node {
         output(&mut self.command("force-ready"));
     }
 
+    /// Stops it cleanly, and waits until it has gone.
+    pub fn stop(&mut self) {
+        let mut process = self.process.take().unwrap();
+        output(Command::new("sh").args(["-c", &format!("kill {}", process.child.id())]));
+        process.child.wait().unwrap();
+    }
+
     pub fn kill(&mut self) {
         self.process = None;
     }

@@ -146,6 +146,12 @@ impl Consensus {
         past.rev().find_map(|(ballot, _)| Some((ballot.turn, ballot.block?)))
     }
 
+    /// The last precommit for a block, which only a later quorum for another block lifts.
+    fn lock(&self) -> Option<(Turn, Hash)> {
+        let precommits = self.cast.0.iter().filter(|ballot| ballot.phase == Phase::Precommit);
+        precommits.rev().find_map(|ballot| Some((ballot.turn, ballot.block?)))
+    }
+
     fn offered(&self, ledger: &Ledger) -> impl Iterator<Item = &Proposal> {
         let proposer = ledger.proposer(self.turn);
         self.proposals.iter().filter(move |proposal| proposal.turn == self.turn && Some(proposal.producer) == proposer)
@@ -157,7 +163,8 @@ impl Consensus {
             return None;
         }
         self.proposed = Some(self.turn);
-        let again = self.favoured(ledger).and_then(|(_, hash)| self.body(hash).cloned());
+        // The lock outlives a restart, and the prevotes behind it do not.
+        let again = self.favoured(ledger).max(self.lock()).and_then(|(_, hash)| self.body(hash).cloned());
         Some(Action::Propose(self.turn, again.unwrap_or_else(|| ledger.build())))
     }
 
@@ -176,11 +183,9 @@ impl Consensus {
 
     /// This and `precommit` return None while they wait, and then what to vote for.
     fn prevote(&self, ledger: &Ledger) -> Option<Option<Hash>> {
-        // The last precommit for a block is a lock, which only a later quorum for another block lifts.
-        let lock = self.cast.0.iter().rfind(|ballot| ballot.phase == Phase::Precommit && ballot.block.is_some());
         let is_free = |hash| {
-            lock.is_none_or(|lock| {
-                lock.block == Some(hash) || self.favoured(ledger).is_some_and(|(at, it)| at > lock.turn && it == hash)
+            self.lock().is_none_or(|(since, locked)| {
+                locked == hash || self.favoured(ledger).is_some_and(|(at, it)| at > since && it == hash)
             })
         };
         let choice = self.offered(ledger).find(|proposal| is_free(proposal.hash) && ledger.is_valid(&proposal.body));
@@ -193,5 +198,23 @@ impl Consensus {
             Some((ballot, _)) if ballot.block.is_none_or(|hash| self.body(hash).is_some()) => Some(ballot.block),
             _ => (self.waited(ledger, 6) && self.turnout(self.turn, Phase::Prevote) >= ledger.quorum()).then_some(None),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::tests::ledger_of;
+
+    #[test]
+    fn a_validator_that_restarts_proposes_its_locked_block() {
+        let (me, ledger) = ledger_of();
+        let body = Bytes::from(r#"{"height":1,"parent":null,"certificate":[],"txs":["pay 1"]}"#);
+        let (first, hash) = (Turn { height: 1, round: 0 }, Hash::of(&body));
+        let lock = Ballot { turn: first, phase: Phase::Precommit, block: Some(hash) };
+        let later = Ballot { turn: Turn { round: 1, ..first }, phase: Phase::Prevote, block: None };
+        let proposal = Proposal { turn: first, producer: me, hash, body: body.clone() };
+        let mut consensus = Consensus::new(me, Cast(vec![lock, later]), vec![proposal]);
+        assert!(matches!(consensus.next(&ledger), Some(Action::Propose(_, again)) if again == body));
     }
 }

@@ -173,7 +173,8 @@ impl Ledger {
     }
 
     pub fn is_valid(&self, body: &[u8]) -> bool {
-        serde_json::from_slice(body).is_ok_and(|block: Block| {
+        // A commit holds the body as text, and the parser does not check the text of fields that it skips.
+        str::from_utf8(body).ok().and_then(|text| serde_json::from_str(text).ok()).is_some_and(|block: Block| {
             let distinct: BTreeSet<_> = block.txs.iter().filter(|tx| self.may_spend(tx)).collect();
             (block.height, block.parent) == (self.height(), self.hashes.last().copied())
                 && block.parent.is_none_or(|parent| self.certifies(block.height - 1, parent, &block.certificate))
@@ -201,5 +202,24 @@ impl Ledger {
         }
         self.spent.extend(txs.iter().cloned());
         Ok(txs.len())
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use super::*;
+
+    /// A new chain, and the key of its only validator.
+    pub fn ledger_of() -> (Key, Ledger) {
+        let key = larkcast::SecretKey::from_seed([1; 32]).public();
+        (key, Ledger::new(Genesis { candidates: vec![key], committee: 1, epoch: 4, pace_ms: 1000 }, "test".into()))
+    }
+
+    #[test]
+    fn a_block_that_no_commit_can_hold_is_invalid() {
+        let with =
+            |note: &[u8]| [br#"{"height":1,"parent":null,"certificate":[],"txs":[],"note":""#, note, br#""}"#].concat();
+        let (_, ledger) = ledger_of();
+        assert!(ledger.is_valid(&with(b"x")) && !ledger.is_valid(&with(b"\xff")));
     }
 }

@@ -36,6 +36,23 @@ func TestAJoinerReplaysRotatingProducersInTheOrderOfPublishing(t *testing.T) {
 	})
 }
 
+func TestACursorMayComeWithALineEnd(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.Running(t, 1)[0]
+		m.MustPublish([]byte("first"))
+		cursor, err := m.Checkpoint()
+		must(t, err)
+		second := m.MustPublish([]byte("second"))
+		blocks, err := m.Follow(" " + cursor + "\r\n")
+		must(t, err)
+		e, err := blocks.Next(nodetest.Context(t))
+		if must(t, err); e.Block.BlockID != second {
+			t.Errorf("the stream resumed with %+v", e)
+		}
+	})
+}
+
 func TestAJoinerGetsTheBlocksOfARemovedProducerOrAGap(t *testing.T) {
 	t.Parallel()
 	nodetest.Virtual(t, func(t *testing.T) {

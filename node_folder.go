@@ -3,6 +3,7 @@ package larkcast
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -43,7 +44,10 @@ func (n *Node) checkFolder() error {
 		n.noteDamage("%v. The node goes on without those addresses, and writes the file again.", err)
 	}
 	if n.folder.bans, err = datadir.Bans(dir, MaxBans); err != nil {
-		n.noteDamage("%v. None of its bans is in force. Set them again, which writes the file anew.", err)
+		n.noteDamage("%v. The bans that could be read are in force. Set the others again, which writes the file anew.", err)
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(n.folder.bans)), func(end time.Time) bool { return time.Until(end) > MaxBanTime }) {
+		n.noteDamage("%s has a ban that ends in over 30 days. It lasts 30 days, the longest that a ban can.", filepath.Join(dir, datadir.BansFile))
 	}
 	n.folder.remembered, err = datadir.Peers(dir)
 	if errors.Is(err, datadir.ErrMissing) {

@@ -105,20 +105,21 @@ func TestBansOutliveARestartAndStillEnd(t *testing.T) {
 	})
 }
 
-func TestADamagedFileOfBansLosesOnlyThose(t *testing.T) {
+func TestADamagedFileOfBansLosesOnlyTheDamagedOnes(t *testing.T) {
 	t.Parallel()
 	nodetest.Virtual(t, func(t *testing.T) {
 		node := nodetest.Running(t, 1)[0]
 		id, path := node.MustPublish([]byte("kept")), filepath.Join(node.Config.DataDir, datadir.BansFile)
 		must(t, node.Ban(larkcast.Key{1}, time.Hour))
+		must(t, node.Ban(larkcast.Key{3}, time.Hour))
 		must(t, node.Close())
 		text, err := os.ReadFile(path)
 		must(t, err)
-		text[len(text)/2] ^= 1
+		text[len(text)-2] ^= 1
 		must(t, os.WriteFile(path, text, 0o600))
 
 		node.Start()
-		if bans, _ := node.Bans(); len(bans) != 0 || noteOn(t, node, "damaged_file", path) == "" {
+		if bans, _ := node.Bans(); len(bans) != 1 || bans[0].Key != (larkcast.Key{1}) || noteOn(t, node, "damaged_file", path) == "" {
 			t.Fatalf("the bans are %v, or no note names the file", bans)
 		}
 		_, err = node.Fetch(id)
@@ -126,8 +127,23 @@ func TestADamagedFileOfBansLosesOnlyThose(t *testing.T) {
 		must(t, node.Ban(larkcast.Key{2}, time.Hour))
 		must(t, node.Close())
 		node.Start()
-		if bans, _ := node.Bans(); len(bans) != 1 || noteOn(t, node, "damaged_file", path) != "" {
+		if bans, _ := node.Bans(); len(bans) != 2 || noteOn(t, node, "damaged_file", path) != "" {
 			t.Fatalf("the bans are %v, or the file is still damaged", bans)
+		}
+	})
+}
+
+func TestABanInTheFileIsNotCutInSilence(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		node := nodetest.Running(t, 1)[0]
+		path := filepath.Join(node.Config.DataDir, datadir.BansFile)
+		must(t, node.Close())
+		line := larkcast.Key{1}.String() + " " + time.Now().AddDate(1, 0, 0).Format(time.RFC3339)
+		must(t, os.WriteFile(path, []byte(line), 0o600))
+		node.Start()
+		if bans, _ := node.Bans(); len(bans) != 1 || noteOn(t, node, "damaged_file", "30 days") == "" {
+			t.Fatalf("the bans are %v, or no note names the limit", bans)
 		}
 	})
 }

@@ -46,10 +46,11 @@ type serveError struct{ error }
 
 // Server is the listeners of one node's API.
 type Server struct {
-	ctx  context.Context // its end ends every stream, and every wait for a confirmation
-	fail context.CancelCauseFunc
-	log  *slog.Logger
-	all  []*http.Server
+	ctx    context.Context // its end ends every stream, and every wait for a confirmation
+	fail   context.CancelCauseFunc
+	log    *slog.Logger
+	all    []*http.Server
+	topics *subscriptions.Set
 	// connections is the limit of each.
 	connections int
 	running     sync.WaitGroup
@@ -68,7 +69,7 @@ func Start(node *larkcast.Node, c Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{log: cmp.Or(c.Logger, slog.New(slog.DiscardHandler))}
+	s := &Server{topics: topics, log: cmp.Or(c.Logger, slog.New(slog.DiscardHandler))}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	api := httpapi.New(node, httpapi.Options{Metrics: metrics.Handler(node), Pprof: c.Pprof, Subscriptions: topics})
 	if err := s.open(c, node.DataDir(), api); err != nil {
@@ -131,7 +132,8 @@ func (s *Server) serve(l net.Listener, handler http.Handler) {
 	s.running.Go(func() { s.fail(serveError{fmt.Errorf("serving the API: %w", httpapi.Serve(server, l, s.connections))}) })
 }
 
-// Close ends all streams, and gives other requests a second to finish. It returns why a listener failed, if one did.
+// Close ends all streams, and gives other requests a second to finish. It then leaves the server's topics, which the next
+// server subscribes to again. It returns why a listener failed, if one did, or else what [larkcast.Topic.Close] does.
 func (s *Server) Close() error {
 	s.fail(nil)
 	ctx, cancel := context.WithTimeout(context.Background(), stopPatience)
@@ -142,8 +144,12 @@ func (s *Server) Close() error {
 		}
 	}
 	s.running.Wait()
+	err := s.topics.Close()
+	if err != nil {
+		s.log.Warn("stopping with posts that may have reached nobody", "error", err)
+	}
 	if failure, ok := errors.AsType[serveError](context.Cause(s.ctx)); ok {
 		return failure
 	}
-	return nil
+	return err
 }

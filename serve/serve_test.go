@@ -1,6 +1,7 @@
 package serve_test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -82,5 +83,17 @@ func TestTheProfilerIsOnlyOnTheAPI(t *testing.T) {
 func TestTheProgramsDefaultMuxShowsNoCommandLine(t *testing.T) {
 	if _, pattern := http.DefaultServeMux.Handler(httptest.NewRequest(http.MethodGet, "/debug/vars", nil)); pattern != "" {
 		t.Errorf("the program's default mux serves %s", pattern)
+	}
+}
+
+func TestASecondServerCanLeaveTheTopicsOfTheFirst(t *testing.T) {
+	m, ctx := nodetest.Running(t, 1)[0], nodetest.Context(t)
+	for _, call := range []func(*client.Client, context.Context, string) error{(*client.Client).Subscribe, (*client.Client).Leave} {
+		server, err := serve.Start(m.Node, serve.Config{})
+		must(t, err)
+		api := client.Unix(m.Config.DataDir)
+		err = call(api, ctx, "txs")
+		api.Close()
+		must(t, errors.Join(err, server.Close()))
 	}
 }

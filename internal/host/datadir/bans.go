@@ -1,10 +1,12 @@
 package datadir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,33 +16,44 @@ import (
 )
 
 // Bans returns what SaveBans wrote, or none if there is no such file. There may be most of them.
-func Bans(dir string, most int) (map[ident.Key]time.Time, error) {
-	bans := map[ident.Key]time.Time{}
-	err := readChecked(filepath.Join(dir, BansFile), func(content []byte) (err error) {
-		for line := range strings.Lines(string(content)) {
-			fields := strings.Fields(line)
-			if len(fields) == 0 {
-				continue
-			}
-			var key ident.Key
-			if len(fields) != 2 || key.UnmarshalText([]byte(fields[0])) != nil {
-				return fmt.Errorf("%.100q is not a key and a time", line)
-			}
-			if bans[key], err = time.Parse(time.RFC3339, fields[1]); err != nil {
-				return fmt.Errorf("%.100q is not a time such as 2030-01-02T15:04:05Z", fields[1])
-			}
-		}
-		if len(bans) > most {
-			return fmt.Errorf("it has over %d bans", most)
+// With an error it returns the bans that can still be read.
+func Bans(dir string, most int) (bans map[ident.Key]time.Time, err error) {
+	path := filepath.Join(dir, BansFile)
+	err = readChecked(path, func(content []byte) (err error) {
+		bans, err = parseBans(content, most)
+		return err
+	}, func() error {
+		if len(bans) == 0 { // as when a file is cut short inside its checksum
+			return errors.New("it has neither a checksum nor a ban: remove it if there are to be none")
 		}
 		return nil
 	})
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return nil, nil
-	} else if err != nil {
-		return nil, err
+	case errors.Is(err, errChecksum):
+		text, _ := os.ReadFile(path) // the first error says enough
+		bans, _ = parseBans(text, most)
 	}
-	return bans, nil
+	return bans, err
+}
+
+// parseBans passes over the lines that it cannot take, and returns the first one's error.
+func parseBans(content []byte, most int) (bans map[ident.Key]time.Time, first error) {
+	bans = map[ident.Key]time.Time{}
+	for line := range lines(content) {
+		var key ident.Key
+		if len(line) != 2 || key.UnmarshalText([]byte(line[0])) != nil {
+			first = cmp.Or(first, fmt.Errorf("%.100q is not a key and a time", strings.Join(line, " ")))
+		} else if end, err := time.Parse(time.RFC3339, line[1]); err != nil {
+			first = cmp.Or(first, fmt.Errorf("%.100q is not a time such as 2006-01-02T15:04:05Z", line[1]))
+		} else if len(bans) == most {
+			return bans, cmp.Or(first, fmt.Errorf("it has over %d bans", most))
+		} else {
+			bans[key] = end
+		}
+	}
+	return bans, first
 }
 
 // SaveBans replaces the banned keys, and when the ban of each ends.

@@ -17,10 +17,7 @@ const (
 	checksumSize = 8
 )
 
-var (
-	errChecksum   = errors.New("its checksum does not match")
-	byteOrderMark = []byte("\ufeff")
-)
+var errChecksum = errors.New("its checksum does not match")
 
 func checksum(content []byte) string { return fmt.Sprintf("%08x", vfs.Sum(content)) }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -29,6 +30,7 @@ var readers = map[string]func(dir string) (any, error){
 	KeyFile:     func(dir string) (any, error) { return NodeKey(dir) },
 	TokenFile:   func(dir string) (any, error) { return Token(dir, slog.New(slog.DiscardHandler)) },
 	PeersFile:   func(dir string) (any, error) { return Peers(dir) },
+	BansFile:    func(dir string) (any, error) { return Bans(dir, 10) },
 	MembersFile: func(dir string) (any, error) { return Members(dir, "test") },
 	NetworkFile: func(dir string) (any, error) { return Bind(dir, "test", true, nil) },
 }
@@ -44,6 +46,7 @@ func sampleFolder(t *testing.T) string {
 	must(t, WriteKey(dir, sampleKey))
 	must(t, SavePeers(dir, []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7400"), netip.MustParseAddrPort("[2001:db8::1]:17")}))
 	must(t, SaveMembers(dir, "test", Membership{Members: network.Members{Producers: keys, Voters: keys}}))
+	must(t, SaveBans(dir, map[ident.Key]time.Time{keys[0]: time.Unix(2e9, 0), {1}: time.Unix(3e9, 0)}))
 	for _, read := range readers {
 		_, err := read(dir)
 		must(t, err)

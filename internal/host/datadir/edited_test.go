@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 func TestFilesThatAnEditorSavedKeepTheirValue(t *testing.T) {
@@ -33,8 +35,30 @@ func TestFilesThatAnEditorSavedKeepTheirValue(t *testing.T) {
 	for how, edit := range edits {
 		check(PeersFile, how, edit)
 		check(MembersFile, how, edit)
+		check(BansFile, how, edit)
 	}
-	check(PeersFile, "comments", func(text string) string {
-		return "# our seeds\n\n" + strings.ReplaceAll(unchecked(text), "\n", " # was 192.0.2.9:1\n")
-	})
+	for _, name := range []string{PeersFile, BansFile} {
+		for _, end := range []string{"\n", "\r\n", "\r"} {
+			check(name, "comments", func(text string) string {
+				return "# ours" + end + end + strings.ReplaceAll(unchecked(text), "\n", " # was 192.0.2.9:1"+end)
+			})
+		}
+	}
+}
+
+func TestEditedMembersAreCheckedAsTheAPIChecksThem(t *testing.T) {
+	key := ident.KeyOf(sampleKey)
+	for text, want := range map[string]string{
+		`"producers": [], "voters": []`:                                                             "both empty",
+		`"producers": [], "voters": ["KEY"], "retired": [{"key": "KEY"}]`:                           "seq is 0",
+		`"producers": [], "voters": ["KEY"], "retired": [{"key": "KEY", "seq": 5, "sealed": true}]`: "hash is missing",
+		`"producers": [], "voters": ["KEY"], "retired": [null]`:                                     "retired, entry 1",
+	} {
+		dir := t.TempDir()
+		text = `{"network": "test", ` + strings.ReplaceAll(text, "KEY", key.String()) + "}"
+		must(t, os.WriteFile(filepath.Join(dir, MembersFile), []byte(text), 0o600))
+		if _, err := Members(dir, "test"); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -32,15 +31,6 @@ type savedMembers struct {
 	Membership
 }
 
-func (m *savedMembers) checkKeys() error {
-	for _, key := range slices.Concat(m.Producers, m.Voters, m.Former) {
-		if err := network.CheckKey(key); err != nil {
-			return fmt.Errorf("key %s: %w", key, err)
-		}
-	}
-	return nil
-}
-
 // Members returns what SaveMembers wrote for the network of a name, or nil if none are set.
 func Members(dir, name string) (*Membership, error) {
 	path, marker := filepath.Join(dir, MembersFile), filepath.Join(dir, membersMarker)
@@ -53,7 +43,7 @@ func Members(dir, name string) (*Membership, error) {
 			return errors.New("it lacks a list")
 		}
 		return nil
-	}, saved.checkKeys)
+	}, func() error { return new(network.Network).Check(saved.Members) })
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && !exists(marker):
 		return nil, nil

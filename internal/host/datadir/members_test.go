@@ -12,7 +12,7 @@ import (
 
 func TestAnEditedMembersFileCannotListAKeyThatAnybodyHas(t *testing.T) {
 	for _, lists := range []string{
-		`"producers":["%s"],"voters":[]`, `"producers":[],"voters":["%s"]`, `"producers":[],"voters":[],"former":["%s"]`,
+		`"producers":["%s"],"voters":[]`, `"producers":[],"voters":["%s"]`, `"producers":[],"voters":["` + ident.KeyOf(sampleKey).String() + `"],"former":["%s"]`,
 	} {
 		dir := t.TempDir()
 		must(t, os.WriteFile(filepath.Join(dir, MembersFile), fmt.Appendf(nil, `{"network":"test",`+lists+`}`, ident.Key{}), 0o600))

@@ -7,8 +7,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"regexp"
-	"strings"
 
 	"github.com/larkcast/larkcast/internal/storage/durable"
 )
@@ -67,12 +65,10 @@ func SaveAddressBook(dir string, addresses []netip.AddrPort) error {
 	return writeAddresses(filepath.Join(dir, AddressBookFile), addresses)
 }
 
-var comment = regexp.MustCompile(`#[^\n\x00]*`) // zeros are damage, which may have taken addresses
-
 func readAddresses(path string) ([]netip.AddrPort, error) {
 	var addresses []netip.AddrPort
 	err := readChecked(path, func(content []byte) error {
-		for field := range strings.FieldsSeq(comment.ReplaceAllString(string(content), "")) {
+		for _, field := range words(content) {
 			address, err := netip.ParseAddrPort(field)
 			if err != nil {
 				return fmt.Errorf("%q is not IP:PORT", field)

@@ -23,6 +23,9 @@ func Decode(text []byte, into any) error {
 		return explain(err)
 	}
 	if unknown := meta.Undecoded(); len(unknown) > 0 {
+		if key := unknown[0]; len(key) > 1 && slices.Contains(keysBeside(reflect.TypeOf(into), key[len(key)-1:]), key[len(key)-1]) {
+			return fmt.Errorf("%s is not a key of [%s]: move it to the top of the file, above the first table", key[len(key)-1], key[0])
+		}
 		return fmt.Errorf("unknown key %q: remove it, or use one of %s",
 			unknown[0].String(), strings.Join(keysBeside(reflect.TypeOf(into), unknown[0]), ", "))
 	}

@@ -11,8 +11,9 @@ func TestAnUnknownKeyIsShownBesideTheKeysOfItsTable(t *testing.T) {
 		} `toml:"link"`
 	}
 	for text, want := range map[string]string{
-		"title = 'x'":        `unknown key "title": remove it, or use one of name, link`,
-		"[[link]]\ndown = 1": `unknown key "link.down": remove it, or use one of up`,
+		"title = 'x'":          `unknown key "title": remove it, or use one of name, link`,
+		"[[link]]\ndown = 1":   `unknown key "link.down": remove it, or use one of up`,
+		"[[link]]\nname = 'x'": `name is not a key of [link]: move it to the top of the file, above the first table`,
 	} {
 		if err := Decode([]byte(text), new(file)); err == nil || err.Error() != want {
 			t.Errorf("got %v, want %s", err, want)

@@ -77,11 +77,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() {
-		if closing := node.Close(); !errors.Is(closing, larkcast.ErrUnacknowledged) { // which the node has logged
-			err = errors.Join(err, closing)
-		}
-	}()
+	defer func() { err = errors.Join(err, failureOf(node.Close())) }()
 	file.load = node.Reload
 	services := requests.NewServer(node)
 	defer services.Close()
@@ -98,9 +94,9 @@ func Run(ctx context.Context, c Config) (err error) {
 	for {
 		select {
 		case <-ctx.Done():
-			return server.Close()
+			return failureOf(server.Close())
 		case <-server.Done():
-			return server.Close()
+			return failureOf(server.Close())
 		case <-c.Reload:
 			file.reload()
 		case now := <-beat.Next(watchEvery):
@@ -138,4 +134,12 @@ func (c *Config) offer(s *requests.Server, node *larkcast.Node) error {
 		return s.Offer(requests.ArchiveService, requests.Archive(node))
 	}
 	return nil
+}
+
+// failureOf returns the error of a Close, unless it is only about unacknowledged posts or streams, which have been logged.
+func failureOf(closing error) error {
+	if errors.Is(closing, larkcast.ErrUnacknowledged) {
+		return nil
+	}
+	return closing
 }

@@ -6,22 +6,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/host/topics"
 	"github.com/larkcast/larkcast/internal/storage/durable"
 )
-
-// File is in the data folder, and has a name on each line.
-const File = "topics.txt"
 
 // Judges gives the settings for a topic. If it is nil, no topic has a judge.
 type Judges func(topic string) larkcast.TopicConfig
@@ -30,7 +27,7 @@ type Judges func(topic string) larkcast.TopicConfig
 type Set struct {
 	node   *larkcast.Node
 	judges Judges
-	path   string
+	given  []string
 
 	mu      sync.Mutex
 	saved   map[string]bool
@@ -42,25 +39,41 @@ type Set struct {
 // Open subscribes to the given topics, which it does not save, and to the saved ones.
 func Open(node *larkcast.Node, given []string, judges Judges) (*Set, error) {
 	s := &Set{
-		node: node, judges: judges, path: filepath.Join(node.DataDir(), File),
+		node: node, judges: judges, given: given,
 		saved: map[string]bool{}, open: map[string]*larkcast.Topic{}, leaving: map[string]chan struct{}{},
 	}
-	for _, name := range given {
+	if err := s.restore(); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func (s *Set) restore() error {
+	for _, name := range s.given {
 		if err := s.subscribe(name); err != nil {
-			return nil, fmt.Errorf("topics: %w", err)
+			return fmt.Errorf("topics: %w", err)
 		}
 	}
-	text, err := os.ReadFile(s.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	for name := range strings.FieldsSeq(string(text)) {
+	names, err := datadir.Topics(s.node.DataDir())
+	for _, name := range names {
 		if err := s.subscribe(name); err != nil {
-			return nil, fmt.Errorf("%s: %w. Take that name out of the file", s.path, err)
+			return fmt.Errorf("%s: %w. Take that name out of the file", filepath.Join(s.node.DataDir(), datadir.TopicsFile), err)
 		}
 		s.saved[name] = true
 	}
-	return s, nil
+	return err
+}
+
+// Close leaves every topic, as [larkcast.Topic.Close] does. The saved ones stay in the file.
+func (s *Set) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var leaving errgroup.Group
+	for _, topic := range s.open {
+		leaving.Go(topic.Close)
+	}
+	clear(s.open)
+	return leaving.Wait()
 }
 
 // subscribe does nothing if the node reads the topic, for whomever.
@@ -104,7 +117,7 @@ func (s *Set) save(name string, in bool) error {
 	if next[name] = true; !in {
 		delete(next, name)
 	}
-	err := durable.Change(s.path, []byte(strings.Join(append(slices.Sorted(maps.Keys(next)), ""), "\n")))
+	err := datadir.SaveTopics(s.node.DataDir(), slices.Sorted(maps.Keys(next)))
 	switch {
 	case errors.Is(err, durable.ErrUnknown):
 		s.doubted = true
@@ -124,6 +137,11 @@ func (s *Set) Add(ctx context.Context, name string) error {
 		return err
 	}
 	defer s.mu.Unlock()
+	atStart := slices.Concat(s.given, slices.Collect(maps.Keys(s.saved)), []string{name})
+	if slices.Sort(atStart); len(slices.Compact(atStart)) > topics.MaxTopics {
+		return fmt.Errorf("%w: a node subscribes to at most %d topics, and those of its settings count even if it has left them: leave one first",
+			larkcast.ErrInvalid, topics.MaxTopics)
+	}
 	had := s.open[name] != nil
 	if err := s.subscribe(name); err != nil || s.open[name] == nil { // the program's own is not saved, or it would come back without its judge
 		return err

@@ -29,7 +29,7 @@ func TestADraftThatIsReadHasItsOwnHashEvenIfItGetsAnotherBody(t *testing.T) {
 			}
 			m[1].AwaitBlock(string(want))
 		}
-		if ahead := countOf(m[0], "bytes_written_ahead"); ahead == 0 {
+		if ahead := countOf(m[0], "written_ahead_bytes"); ahead == 0 {
 			t.Error("the producer wrote nothing while it hashed")
 		}
 		if _, err := m[0].ReadDraft(larkcast.Draft{}, bytes.NewReader(body), len(body)+1); !errors.Is(err, io.EOF) {

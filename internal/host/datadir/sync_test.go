@@ -1,11 +1,13 @@
 package datadir
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func TestAFolderIsSyncedBeforeItIsUsed(t *testing.T) {
@@ -41,5 +43,28 @@ func TestAFolderIsSyncedBeforeItIsUsed(t *testing.T) {
 		if !synced[in(name)] {
 			t.Errorf("%s was not synced", name)
 		}
+	}
+}
+
+// Linux gives a write-back error that nobody has seen to the next sync of that file, and takes its pages for written.
+func TestAnOldWriteBackErrorHasItsFileWrittenAgain(t *testing.T) {
+	dir, old := t.TempDir(), time.Unix(1e9, 0)
+	path, content := filepath.Join(dir, "1.seg"), append(make([]byte, 1<<17), "staged"...)
+	must(t, errors.Join(os.WriteFile(path, content, 0o600), os.Chtimes(path, old, old)))
+	syncs := 0
+	held, err := lock(dir, func(f *os.File) error {
+		if filepath.Base(f.Name()) == "1.seg" {
+			if syncs++; syncs == 1 {
+				return syscall.ENOSPC
+			}
+		}
+		return nil
+	})
+	must(t, err)
+	defer held.Close()
+	after, err := os.ReadFile(path)
+	must(t, err)
+	if info, _ := os.Stat(path); syncs != 2 || info.ModTime().Equal(old) || !bytes.Equal(after, content) {
+		t.Errorf("after %d syncs the file was not written again, or has changed", syncs)
 	}
 }

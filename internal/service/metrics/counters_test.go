@@ -19,6 +19,11 @@ func TestEveryCounterIsDeclared(t *testing.T) {
 	for _, match := range counterName.FindAllStringSubmatch(source(t, "internal/core", "internal/env", "internal/host/streams", "internal/host/topics"), -1) {
 		names = append(names, match[1]+match[2])
 	}
+	for _, name := range names {
+		if strings.Contains(name, "bytes") && !strings.HasSuffix(name, "_bytes") {
+			t.Errorf("%s would be counted among events: end its name in _bytes", name)
+		}
+	}
 	slices.Sort(names)
 	want := strings.Join(slices.Compact(names), "\n") + "\n"
 	if *update {

@@ -65,6 +65,9 @@ func (l *Log) loadSegment(g *Segment, files map[string]int64, found *Found) (err
 	if g.refused(r.size) {
 		r.size = *g.endsAt
 	}
+	if len(records) > 0 {
+		r.checkStaged(records[0])
+	}
 	switch {
 	case !exists:
 		// Pruning was interrupted, or somebody removed the file. Its numbers have been used either way.

@@ -65,6 +65,20 @@ func (v *recovery) recover(listed []*Record, tableSize int) ([]*Record, error) {
 	return listed, nil
 }
 
+// checkStaged reads the body of a table's first record, unless that record stands in the segment too. A Stage gets it last,
+// so a copy that was made meanwhile has its full length, and holes.
+func (v *recovery) checkStaged(first *Record) {
+	if first.Offset != 0 || first.Passed || first.end() > v.size {
+		return
+	}
+	if _, ok := parseRecord(v.read(0, MaxRecord)); ok {
+		return
+	}
+	if body, err := v.readBody(first); body == nil && err == nil {
+		v.damaged = append(v.damaged, first)
+	}
+}
+
 // readBody returns nil and no error if the file ends before the body does, or has other bytes there.
 func (v *recovery) readBody(r *Record) ([]byte, error) {
 	if r.end() > v.size {

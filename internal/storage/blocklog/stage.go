@@ -132,6 +132,18 @@ func (l *Log) Staged() (bytes int64) {
 	return bytes
 }
 
+// StagedSoFar returns the bytes that the stages have written.
+func (l *Log) StagedSoFar() (bytes int64) {
+	for _, s := range l.stages {
+		for i, written := range s.written {
+			if from, to := s.cut.Bytes(Pieces{i, i + 1}); written {
+				bytes += int64(to - from)
+			}
+		}
+	}
+	return bytes
+}
+
 // DropStages drops them all.
 func (l *Log) DropStages() {
 	for len(l.stages) > 0 {

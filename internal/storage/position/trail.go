@@ -34,6 +34,13 @@ func (t *tree) followTrail(history History) {
 	}
 }
 
+// Unchecked returns the numbers whose headers have yet to bear out the reader's trail, if there are any.
+func (r *Reader) Unchecked() (_ Span, some bool) {
+	r.followTrail(r.history)
+	oldest := r.oldestOfTrail()
+	return Span{oldest + 1, r.Seq}, len(r.trail) > 0 && r.main().first > oldest
+}
+
 // dropTrail forgets the trail. Unless headers have borne out all of it, that may forget a crossing, so the claim below it goes too.
 func (t *tree) dropTrail() {
 	if len(t.trail) > 0 && t.main().first > t.oldestOfTrail() {

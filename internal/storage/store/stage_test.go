@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 	"strings"
 	"syscall"
 	"testing"
@@ -238,6 +240,44 @@ func TestAStageThatIsCutShortOrRemovedOnARealDiskIsNeverTakenForSaved(t *testing
 			st.Must(t, s.Close())
 			wantHeld(t, st.Open(t, disk), item, next)
 		})
+	}
+}
+
+// A backup reads a segment from its start, so it can have a stage's holes beside the table of the finished save.
+func TestABackupOfAStageWithHolesIsNotTakenForSaved(t *testing.T) {
+	const size = 1 << 18
+	for _, sealed := range []bool{false, true} {
+		disk := memfs.New()
+		s := st.Open(t, disk)
+		item := staged(s, wideBlock(st.Bob, 1, size))
+		writeAhead(item, size/2, size)
+		if st.Save(t, s, 0, item); sealed {
+			st.Save(t, s, 0, staged(s, wideBlock(st.Bob, 2, size)))
+			st.Must(t, s.Close())
+		}
+		backup := disk.Clone()
+		files, err := backup.List()
+		st.Must(t, err)
+		segments := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool { return files[name] < size })
+		whole, err := vfs.ReadFile(backup, files, segments[0])
+		st.Must(t, errors.Join(err, vfs.Replace(backup, segments[0], append(make([]byte, size/4), whole[size/4:]...))))
+		wantEqual(t, "that the restored store has the block", st.Open(t, backup).Has(item.Header), false)
+	}
+}
+
+func TestAStageTakesNothingFromItsProducersShare(t *testing.T) {
+	disk := memfs.New()
+	disk.SetCapacity(64 << 20)
+	s := st.Open(t, disk)
+	item := wideBlock(st.Bob, 2, 16<<20)
+	room := func() int64 {
+		st.Must(t, s.Prune(0))
+		return int64(sort.Search(64<<20, func(waiting int) bool { return s.Room(item.Header, 0, int64(waiting)) != nil }))
+	}
+	before := room()
+	writeAhead(staged(s, item), 0, 8<<20)
+	if after := room(); segmentBytes(t, disk) < 7<<20 || after < before-(64<<10) {
+		t.Errorf("with %d bytes staged, the room has fallen from %d to %d", segmentBytes(t, disk), before, after)
 	}
 }
 

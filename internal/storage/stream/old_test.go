@@ -55,6 +55,33 @@ func TestAnOldPlaceRepeatsNothingOfAKeyThatNeverForked(t *testing.T) {
 	}
 }
 
+func TestAnOldPlaceAtACheckpointHasItsTrailFetched(t *testing.T) {
+	items := signed(62)
+	for _, name := range []string{"c2", "c3"} {
+		for _, checkpoint := range []int{50, 60} {
+			s := storeWith(t)
+			st.Must(t, s.BeginAfter(st.After(items[checkpoint-1])))
+			st.Save(t, s, 0, items[checkpoint:]...)
+			f := stream.Follow(s, oldPlaces(t, items[:60])[name])
+			expect(t, f, "")
+			expectWanted(t, s, 37)
+			st.Save(t, s, 0, items[36:checkpoint]...)
+			expect(t, f, "a61 a62")
+			expectWanted(t, s)
+		}
+	}
+}
+
+func TestAnOldPlaceGoesOnIfItsTrailIsGone(t *testing.T) {
+	items, s := signed(61), storeWith(t)
+	st.Must(t, s.BeginAfter(st.After(items[59])))
+	st.Save(t, s, 0, items[60])
+	f := stream.Follow(s, oldPlaces(t, items[:60])["c2"])
+	expect(t, f, "")
+	setGone(s, st.Alice, 61)
+	expect(t, f, "a61")
+}
+
 // The reader crossed from other blocks 10 to 12. Each node knows of some fork, and none of those blocks but the first node.
 func TestAnOldPlaceGetsAllBeforeItOnceAForkShows(t *testing.T) {
 	items, lost := signed(61), signed(70, otherBytes(10, 70))
@@ -106,6 +133,7 @@ func TestAnOldPlaceThatShowsItsCrossingGetsTheBlocksBesideALostBranch(t *testing
 	}
 	later := storeWith(t, items[60])
 	st.Must(t, later.BeginAfter(at))
+	setGone(later, st.Alice, 61)
 	unchecked := stream.Follow(later, places["c2"])
 	expect(t, unchecked, "a61")
 	for _, old := range []stream.Cursor{places["c2"], places["c3"], unchecked.Cursor(), crossed(10), crossed(60), parsed(t, at, position.Unknown)} {

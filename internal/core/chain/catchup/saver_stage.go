@@ -98,7 +98,7 @@ func (sv *Saver) stageNext() {
 			if parts != nil {
 				parts.Release()
 			}
-			sv.node.Env.Add("bytes_written_ahead", bytes)
+			sv.node.Env.Add("written_ahead_bytes", bytes)
 			sv.staging = false
 			sv.stageNext()
 		}})

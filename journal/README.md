@@ -62,6 +62,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [every-version](every-version.md) | why a key no longer chooses among the versions of a number |
 | [pending-predecessors](pending-predecessors.md) | why a replica at a checkpoint fetches unconfirmed blocks below it |
 | [mixed-schedules](mixed-schedules.md) | what readers get through forks: siblings below a checkpoint, and consumers that kept all |
+| [theft-schedules](theft-schedules.md) | schedules that mix seals with thieves, judges, checkpoints and trusted nodes |
 | [record-of-passed-blocks-and-vote-events](record-of-passed-blocks-and-vote-events.md) | passed blocks, `missed` and crowds of readers on real nodes under faults, checked against each promise |
 | [record-of-failovers](record-of-failovers.md) | what clients sent and got on real nodes while keys failed over, checked against each promise |
 | [receipts](receipts.md) † | one version of a number, a producer's own header, and naming a lost block |

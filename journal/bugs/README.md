@@ -248,6 +248,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A bare number from before a reset releases unread blocks](old-acknowledgement-releases-new-blocks.md)
 - [After an old backup is restored, a reader gets all its blocks again](old-backup-repeats-history.md)
 - [An old backup whose consumer was one block behind repeated all of its blocks](old-backup-with-consumer-repeats-history.md)
+- [An old cursor at a checkpoint repeated the whole history](old-cursor-at-a-checkpoint.md)
 - [After an upgrade, a reader that had crossed from a lost branch misses confirmed blocks](old-position-misses-a-lost-fork.md)
 - [A reader from an early release gets an archive's old blocks, hours after its upgrade](old-position-repeats-archive-later.md)
 - [One stream walked down the chain below a checkpoint, and held up all replays](one-stream-walks-down-and-stalls-replays.md)
@@ -376,6 +377,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A crash reopened a removed key's deadline](crash-reopens-removal.md)
 - [A key that was deleted five hours earlier had new blocks delivered](deleted-key-publishes-hours-later.md)
 - [Blocks from before a removal count as late](earlier-blocks-count-as-late.md)
+- [An edited `members` file took half a retired entry](edited-members-take-half-an-entry.md)
 - [A removed key's blocks were a gap though a peer served them](evicted-former-false-gap.md)
 - [A removed key's first block was lost to nodes that restarted](first-block-removed-restart.md)
 - [With full lists, a removed producer was forgotten at once](former-list-overflow.md)
@@ -453,6 +455,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [After a restore, the application's true acknowledgement kept the disk full](ack-after-restore-keeps-disk-full.md)
 - [Acknowledgements got 507 while another program kept the disk full](acks-lose-the-race-for-room.md)
 - [The backlog was 0 while a producer's blocks waited for room](backlog-omits-limited.md)
+- [A restored node showed a wide block that it lacked](backup-has-a-stage-with-holes.md)
 - [`cannot_save` stayed after the room was back](cannot-save-outlasts-full-disk.md)
 - [Removing a key from a full node freed no room](compaction-fills-small-disk.md)
 - [A block that was pending beyond retention went as soon as it was confirmed](confirmed-late-pruned-at-once.md)
@@ -517,6 +520,8 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A number that was used again could be pruned early](second-reuse-pruned-early.md)
 - [A backlog on a slow disk took a sync for each block](slow-disk-one-block-a-sync.md)
 - [A node whose syncs are slow fell behind a heavy load](slow-syncs-fall-behind.md)
+- [A wide block counted against its own share](stage-shrinks-its-own-share.md)
+- [A start failed on the write-back error of the last run](start-fails-on-an-old-write-back-error.md)
 - [One failed stat at a start deleted a consumer's blocks below the base](stat-error-deletes-segment.md)
 - [State sync never found a snapshot](state-sync-never-finds-snapshots.md)
 - [Two data folders could share one store](store-shared-by-link.md)
@@ -714,6 +719,8 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A voter refused casts for seconds after its downlink had recovered](recovered-downlink-unmeasured.md)
 - [A node that restarted in a storm missed votes of its window, and did not count them](restart-in-a-storm.md)
 - [A reader was not told of the votes that its node had lost](restart-on-a-full-link-loses-votes.md)
+- [The Rust client lost votes in silence across a restart](rust-votes-break-is-dated-late.md)
+- [The Rust client repeated votes for a slow reader](rust-votes-repeat-after-a-restart.md)
 - [A restarted node lacked a vote when a short run ended](vote-came-after-the-run.md)
 - [A sentry whose judge was down swallowed its validator's votes](sentry-judge-down-swallows-votes.md)
 - [Votes that were shed in a flood were in no counter of their voter](shed-votes-uncounted.md)
@@ -775,9 +782,11 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A repost could not cross relays that had taken the message](repost-stops-at-relays.md)
 - [A restart committed failed transactions again](restart-commits-failed-transactions-again.md)
 - [A restarting provider said that it had no such service](restarting-provider-denies-its-service.md)
+- [Accepted subscriptions stopped the next start](saved-topics-stop-the-start.md)
 - [Leftovers stopped all reposts](stuck-transactions-stop-all-reposts.md)
 - [A subscriber was deaf after an outage](subscriber-is-deaf-after-an-outage.md)
 - [The topic committed failed transactions again, with no fault](topic-commits-failed-transactions-again.md)
+- [A topic could not be left after the API had restarted](topic-outlives-its-server.md)
 - [Two restarts committed posts again](two-restarts-commit-posts-again.md)
 - [A hidden validator with a topic gave its address away](validator-with-topic-leaks-address.md)
 - [Subscribers that reject or lie hid a message from the others](withholders-hide-a-message.md)
@@ -787,6 +796,9 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Large answers took memory without a bound](answers-memory.md)
 - [All kinds of request at once outgrew the stated memory](api-memory-all-kinds.md)
 - [Requests within the limits took gigabytes](api-memory.md)
+- [Bytes were counted among events](bytes-among-events.md)
+- [A cursor with a line end was called damaged](cursor-with-a-line-end.md)
+- [Each edited file had a reader of its own](edited-lists-are-misread.md)
 - [A Hello's flag was acted on before it was authenticated](hello-flag-unauthenticated.md)
 - [Acknowledgements that were cut off `consumers.log` were forgotten with no note](lines-cut-off-consumers-log.md)
 - [The node died when the reader of its log did](log-reader-exits.md)
@@ -800,7 +812,11 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A producer within its limits outgrew the stated memory](producer-memory.md)
 - [A relay of a producer at its rate limit went over the stated memory](relay-memory-over-stated.md)
 - [A remembered limit overrode a new `up_mbit`](remembered-limit-overrides-up-mbit.md)
+- [The Rust example chain halted within its stated faults](rust-chain-halts.md)
+- [The Rust producer took old blocks for new ones](rust-producer-makes-no-block.md)
+- [The Rust client gave up when its node stopped cleanly](rust-publish-gives-up-at-a-stop.md)
 - [Importing `serve` opened the profiler on the program's own port](serve-opens-profiler.md)
+- [A setting at the file's end was called unknown](setting-below-a-table-is-called-unknown.md)
 - [Five small deviations of the API and the commands from their documents](small-api-deviations.md)
 - [`small_buffer` missed buffers of 2 to 4 MiB](small-buffer.md)
 - [Clients with no token held both TCP ports shut](stalled-body.md)

@@ -1,0 +1,32 @@
+# Schedules that remove a stolen key
+
+## The problem
+
+Testers (models) found ten ways in which `dfdd41a6` loses a removed key's blocks or takes a thief's. Its schedules had found none: they sealed a key only at its last block, and never beside a checkpoint or a judge.
+
+## Options
+
+| option | why, or why not |
+| --- | --- |
+| More steps in the schedules of changing members | They would move every old seed, and their tight disks decide most outcomes. |
+| Seals in the lab's simulator | It has all five promises, but a seed takes seconds, and its checker knows no thief. |
+| A schedule of its own in the chain's test world | Chosen. A seed takes 0.2 s of CPU. That world has no push and no votes, so it checks the first three promises, and of the fourth only that a calm network falls quiet. |
+
+## What a seed draws
+
+Twelve nodes, with or without five trusted ones, a validator behind a sentry, and judges. The key's history has rejected and corrected labels, and may end in a rejected block or in one that never spread.
+A thief extends or forks it, before and after the removal, through an accomplice. The key becomes former, is retired, is sealed at its last or an earlier block, or first with no end, in every list or only on the trusted nodes. The seal may be withdrawn.
+Faults are kills, power cuts, pauses, cuts, full disks, and empty, old and checkpointed ones. A third of the runs outlast the retention.
+
+## Results on `dfdd41a6`
+
+317 of the first 400 seeds fail.
+
+| first failure | seeds |
+| --- | --- |
+| Headers are fetched without end | 223 |
+| A block is saved past a seal | 36 |
+| A confirmed block never comes, and no gap names it | 31 |
+| A new node is ready without a confirmed block | 27 |
+
+The first checker was wrong once: it wanted a rejected last block at a node with a judge, where `rejected` is promised only once an accepted block follows.

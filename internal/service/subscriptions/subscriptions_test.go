@@ -23,7 +23,7 @@ func TestTheFileMayComeFromAnEditor(t *testing.T) {
 		must(t, os.WriteFile(filepath.Join(m.Config.DataDir, "topics.txt"), []byte("\ufeff# our topics\r\ntxs # the mempool\rnews\n"), 0o600))
 		_, err := subscriptions.Open(m.Node, nil, nil)
 		must(t, err)
-		status, err := m.Node.Status()
+		status, err := m.Status()
 		must(t, err)
 		var names []string
 		for _, topic := range status.Topics {

@@ -1,11 +1,11 @@
 package chain_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -98,6 +98,29 @@ func TestAReplicaBeyondASentryThatGetsANewKeyCountsOnce(t *testing.T) {
 	}
 }
 
+// A caller by TCP has a new port with each connection, and so may a node behind NAT.
+func TestReceipts_NewKeyAtNewAddressCountsOnce(t *testing.T) {
+	t.Parallel()
+	for name, begin := range map[string]func() (*world, *chain.Progress){
+		"beyond a sentry": func() (*world, *chain.Progress) { return oneReplicaShort(t, nil) },
+		"a contact": func() (*world, *chain.Progress) {
+			w := newWorld(t, 4, 1)
+			w.nodes[3].kill()
+			return w, w.nodes[0].answer(w.body(100), 0)
+		},
+	} {
+		w, p := begin()
+		w.run(4 * time.Second)
+		w.nodes[2].ip = netip.MustParseAddr("127.0.0.9")
+		w.nodes[2].restartWithNewKey()
+		if w.run(20 * time.Second); p.Confirmed || !w.nodes[2].holds(p.Header) {
+			t.Errorf("%s: with two copies the block is confirmed: %v", name, p.Confirmed)
+		}
+		w.nodes[3].restart(nil)
+		w.wantCopiesWhenConfirmed(p, p.Header)
+	}
+}
+
 func TestAReceiptThatASentryHoldsUpDoesNotCountAMachineTwice(t *testing.T) {
 	t.Parallel()
 	var late wire.Message
@@ -118,7 +141,6 @@ func TestAReceiptThatASentryHoldsUpDoesNotCountAMachineTwice(t *testing.T) {
 
 func TestStandInsConfirmABlockWhoseBytesAreAllAlike(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "not within 10s: the block is confirmed")
 	w := besideFullDisks(t)
 	p := w.nodes[0].answer(make([]byte, 100), 0)
 	w.wantCopiesWhenConfirmed(p, p.Header)

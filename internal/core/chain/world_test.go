@@ -295,7 +295,7 @@ func (n *node) report(run *env.Env, done func()) {
 
 func (n *node) meet(other *node) *peer.Peer {
 	if n.peers[other.index] == nil {
-		n.peers[other.index] = &peer.Peer{Key: other.key, ID: other.key.ID(), Addr: other.address(), RTT: 2 * oneWay, Reachable: true, Abilities: wire.Own()}
+		n.peers[other.index] = &peer.Peer{Key: other.key, ID: other.key.ID(), Addr: other.address(), RTT: 2 * oneWay, Reachable: true, Abilities: wire.Own(), Met: n.env.Now()}
 		n.Service().PeersChanged()
 	}
 	return n.peers[other.index]

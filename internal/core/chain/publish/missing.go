@@ -125,25 +125,23 @@ func (ks *Keys) foundMissing(b *pending) bool {
 }
 
 // askAfresh drops a block's receipts and asks for others: for the whole branch if a missing version has come, or else
-// for the next part. A new salt keeps out late answers to the earlier requests.
+// for the next part.
 func (ks *Keys) askAfresh(p *publisher, b *pending) {
-	salt := b.confirm.Salt
+	salt := b.salt
 	ks.node.Bulk.Read(b.header, b.confirm.Block, func(body []byte) {
-		if !slices.Contains(p.pending, b) || b.confirm.Salt != salt || !ks.hasReceipts(b) {
+		if !slices.Contains(p.pending, b) || b.salt != salt || !ks.hasReceipts(b) {
 			return
 		}
 		switch {
 		case ks.foundMissing(b):
-			b.parts, b.receipts, b.orphans = parts{}, tally{}, nil
+			b.parts, b.partsBase, b.orphans = parts{}, 0, nil
 		case b.parts.more():
-			b.parts, b.receipts = parts{done: b.parts.end}, tally{base: b.receipts.base}
+			b.parts, b.partsBase = parts{done: b.parts.end}, b.receipts.base
 		default:
 			return
 		}
-		b.confirm.Salt = ks.node.Env.Rand.Uint64()
-		b.sample, b.wait = SampleOf(body, b.confirm.Salt), 0
-		b.samples, b.round = append(b.samples, b.sample), nil
-		ks.requestReceipts(p, b)
+		b.wait = 0
+		ks.drawAgain(p, b, body)
 	})
 }
 

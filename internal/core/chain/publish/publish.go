@@ -49,6 +49,7 @@ type Keys struct {
 	up         float64     // see uplinkRate
 	latest     sentConfirm // see remind
 	question   uint32      // names the latest question to sentries about a key; never zero once one is asked
+	seen       firstSeen   // of the replicas
 	resume     *env.Timer
 	retry      *env.Timer
 	// settledSince is when the latest of the confirmed blocks became pending.
@@ -81,6 +82,11 @@ func New(c Config) (*Keys, *Receipts) {
 	}
 	node.Bulk.Window.Opened = ks.opened
 	ks.retry, ks.resume = ks.node.Env.NewTimer(ks.retryConfirms), ks.node.Env.NewTimer(ks.publishNext)
+	if len(node.ListedKeys()) > 0 {
+		for _, remembered := range node.Store.Peers() {
+			ks.seen.note(remembered.Key, node.Now())
+		}
+	}
 	for _, s := range c.Signers {
 		if p := ks.publisher(s.Key); p != nil {
 			p.Signer = s // such as a guard around the node's own key
@@ -124,7 +130,6 @@ type publisher struct {
 	topAtStart   uint64         // the highest number in the store when this run began
 	topAtPublish uint64         // the highest number when this run last saved a block of its own, which a replacement lies below
 	savers       []*peer.Peer   // the latest few that have sent their own receipts
-	heardOf      []ident.Key    // the latest replicas in rounds of stand-ins
 	covered      wire.Stretch   // the highest one below a confirmed block's own
 	unfound      unfound
 	forgone      uint64       // the operator does without the skipped blocks up to this number

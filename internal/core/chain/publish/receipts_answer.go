@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -179,7 +180,8 @@ func (rc *Receipts) vouch(a *request) bool {
 	}
 	base, asked := rc.bodiesFrom(h, max(l.Base, rc.logs.Linked(l, h))), *a
 	rc.node.Bulk.Read(h, a.confirm.Block, func(body []byte) {
-		rc.give(asked, h, &wire.Receipt{Block: asked.confirm.Block, Replica: rc.node.Self, Sample: SampleOf(body, asked.confirm.Salt), Base: base, Lost: lost})
+		salt := asked.confirm.Salt
+		rc.give(asked, h, &wire.Receipt{Block: asked.confirm.Block, Replica: rc.node.Self, Sample: SampleOf(body, salt), Echo: wire.EchoOf(salt), Base: base, Lost: lost})
 	})
 	return true
 }
@@ -273,8 +275,9 @@ func (rc *Receipts) PassReceipt(from *peer.Peer, m *wire.Receipt) {
 		return
 	}
 	m = new(*m) // a message never changes once sent
-	if m.Place = wire.PlaceOf(from.Addr); rc.node.IsPrivate(from) {
-		m.Place = 0 // its address is a secret, and it cannot change its key unnoticed
+	m.Place, m.KnownMillis = wire.PlaceOf(from.Addr), uint32(min(max((rc.node.Now()-from.Met).Milliseconds(), 1), math.MaxUint32))
+	if rc.node.IsPrivate(from) {
+		m.Place, m.KnownMillis = 0, 0 // its address is a secret, and it cannot change its key unnoticed
 	}
 	rc.relayed = slices.DeleteFunc(rc.relayed, func(l *log.Log) bool {
 		return !slices.ContainsFunc(rc.requests.Of(l).all, func(a request) bool { return a.confirm.Relay && a.open(rc.node.Now()) })

@@ -4,29 +4,23 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/env"
-	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // A producer behind NAT may have enough contacts, of which too few can save its block. Each of the others can then
 // pass on the receipt of one replica that stands in for it.
 //
-// Invariants:
-//   - A contact adds one replica at most, so a false count takes as many liars as it does without stand-ins.
-//   - Keys count together only if each was heard of before a round's salt was drawn, and has answered that salt. So all were
-//     in use at that moment, and a machine that has changed its key counts once, however late its receipts come.
+// Invariant: a contact adds one replica at most, so a false count takes as many liars as it does without stand-ins.
 
-// saltTries is how many salts are drawn for a round. A body whose bytes are nearly all alike has too few samples, and gets none.
+// saltTries is how many salts are drawn for a round, in search of a new sample. Without one, as when a body's bytes are
+// all alike, the receipts of earlier releases do not count in it.
 const saltTries = 4096
 
 // round is the receipts for one salt, with which contacts are asked for stand-ins.
 type round struct {
-	salt   uint64
-	sample wire.Sample // no earlier request about the block had it
-	known  []ident.Key // the keys that count
+	challenge
 	all    tally
-	proven tally // those of the known keys
+	proven tally // those of the keys that are older than the salt
 }
 
 // standingIn returns how many replicas a block has with its stand-ins, or zero if those are too few.
@@ -41,6 +35,10 @@ func (ks *Keys) standingIn(b *pending) int {
 
 // chase repeats a block's request. If it is late, and needs a first round of stand-ins or another, that follows.
 func (ks *Keys) chase(p *publisher, b *pending) {
+	if ks.awaitsNewSalt(b) {
+		ks.admitNewKeys(p, b)
+		return
+	}
 	need := ks.node.Network.Confirmations
 	short := ks.replicas(b) < need
 	if short && b.round != nil && b.round.all.withStandIns() >= need {
@@ -49,7 +47,7 @@ func (ks *Keys) chase(p *publisher, b *pending) {
 	ks.requestReceipts(p, b)
 	// While keepers fetch, the receipts are late for that cause, and each relay would pick as many more.
 	late := b.late(ks.node.Now()) && !ks.receipts.AwaitsKeepers(ks.logs.Of(p.Key))
-	if short && b.round == nil && !b.outOfSamples && !b.confirm.Relay && !ks.node.OpenToAll() && late {
+	if short && b.round == nil && !b.confirm.Relay && !ks.node.OpenToAll() && late {
 		ks.beginRound(p, b)
 	}
 }
@@ -59,25 +57,21 @@ func (ks *Keys) beginRound(p *publisher, b *pending) {
 		if b.round != nil || !slices.Contains(p.pending, b) {
 			return
 		}
-		for range saltTries {
-			salt := ks.node.Env.Rand.Uint64()
-			if sample := SampleOf(body, salt); !slices.Contains(b.samples, sample) {
-				b.round = &round{salt: salt, sample: sample, known: slices.Clone(p.heardOf)}
-				b.samples = append(b.samples, sample)
-				ks.requestReceipts(p, b)
-				return
-			}
+		c := ks.newChallenge(body)
+		for tries := 1; tries < saltTries && slices.Contains(b.samples, c.sample); tries++ {
+			c = ks.newChallenge(body)
 		}
-		b.outOfSamples = true
+		if c.needsEcho = slices.Contains(b.samples, c.sample); !c.needsEcho {
+			b.samples = append(b.samples, c.sample)
+		}
+		b.round = &round{challenge: c}
+		ks.requestReceipts(p, b)
 	})
 }
 
-// noteInRound takes a receipt with the round's sample.
-func (ks *Keys) noteInRound(p *publisher, b *pending, from *peer.Peer, m *wire.Receipt) {
-	if !slices.Contains(p.heardOf, m.Replica) {
-		p.heardOf = env.AppendLatest(p.heardOf, maxSearched, m.Replica)
-	}
-	if b.round.all.add(from, m); slices.Contains(b.round.known, m.Replica) {
+// noteInRound takes a receipt for the round's salt.
+func (ks *Keys) noteInRound(b *pending, from *peer.Peer, m *wire.Receipt) {
+	if b.round.all.add(from, m); ks.noteReplica(from, m) <= b.round.drawn {
 		b.round.proven.add(from, m)
 	}
 	if ks.standingIn(b) > 0 {

@@ -45,7 +45,7 @@ func (ks *Keys) describeKey(p *publisher, s *Status) {
 		if b.header.Seq <= ks.confirmedThrough(p) {
 			continue
 		}
-		lacksTrusted := ks.lacksTrusted(b)
+		lacksTrusted := ks.lacksTrusted(&b.receipts)
 		if lacksTrusted && !explained && ks.node.Now()-b.since >= lastChase {
 			s.TrustedNeeded = ks.trustedNeeded()
 		}

@@ -36,14 +36,14 @@ func (ks *Keys) trustedNeeded() int {
 	return min(trustedReceipts, others, ks.node.Network.Confirmations)
 }
 
-// lacksTrusted reports whether too few of the nodes that are listed now have signed for a block.
-func (ks *Keys) lacksTrusted(b *pending) bool {
-	return log.Count(b.receipts.signed, ks.node.Trust.IsListed) < ks.trustedNeeded()
+// lacksTrusted reports whether too few of the nodes that are listed now have signed receipts.
+func (ks *Keys) lacksTrusted(t *tally) bool {
+	return log.Count(t.signed, ks.node.Trust.IsListed) < ks.trustedNeeded()
 }
 
 // hasReceipts reports whether a block has all the receipts that it needs.
 func (ks *Keys) hasReceipts(b *pending) bool {
-	return ks.replicas(b) >= ks.node.Network.Confirmations && !ks.lacksTrusted(b)
+	return ks.replicas(b) >= ks.node.Network.Confirmations && !ks.lacksTrusted(&b.receipts)
 }
 
 // askTrusted sends a request to the listed nodes that have not signed for a block, unless the same is under way.
@@ -95,7 +95,7 @@ func (ks *Keys) shareHeard(d *draft) float64 {
 func (ks *Keys) onSignedReceipt(p *publisher, b *pending, salt uint64, w trust.Word) {
 	var m wire.Receipt
 	switch err := wire.Unmarshal(w.Payload, &m); {
-	case !slices.Contains(p.pending, b) || salt != b.confirm.Salt:
+	case !slices.Contains(p.pending, b) || salt != b.salt:
 		ks.node.Env.Count("drop_receipt_not_awaited")
 	case err != nil || m.Replica != w.Key || m.Block != b.confirm.Block || m.Sample != b.sample:
 		ks.node.Env.Count("drop_receipt_false")
@@ -103,7 +103,11 @@ func (ks *Keys) onSignedReceipt(p *publisher, b *pending, salt uint64, w trust.W
 		b.lacking.addSigned(w.Via, &m)
 		ks.reviewLacking(p, b, m.Lost)
 	default:
-		b.receipts.addSigned(w.Via, &m)
+		b.withNewKeys.addSigned(w.Via, &m)
+		if ks.seen.note(w.Key, ks.node.Now()) <= b.drawn {
+			b.receipts.addSigned(w.Via, &m)
+		}
+		ks.hurryNewSalt(b)
 		ks.settle(p, b)
 	}
 }

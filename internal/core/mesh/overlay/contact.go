@@ -121,6 +121,9 @@ func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) 
 	now := h.env.Now()
 	c := &contact{subnet: subnet, luck: luck(h.cells.salt, id.Top()), opened: now, kept: now, used: now, sent: now}
 	c.Peer.Session, c.NeighbourLag, c.Budget = c, h.neighbourLag, h.budget
+	if c.Met = now; earlier != nil && earlier.ID == id {
+		c.Met = earlier.Met
+	}
 	if earlier != nil && earlier.Addr == addr && contactOf(&earlier.Peer).introduced {
 		c.past = flagIf(earlier.Reachable, wire.WasReachable) | flagIf(!earlier.Reachable, wire.WasUnreachable)
 	}

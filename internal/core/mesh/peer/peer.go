@@ -45,6 +45,8 @@ type Peer struct {
 	// Unready is set while the peer's latest Heads, if it came after this node's start, says that it is not ready or not saving.
 	Unready bool
 
+	// Met is when the node first had a session with its key, as far as it remembers.
+	Met env.Time
 	// Heard is when its last authentic datagram arrived.
 	Heard env.Time
 	// Skipped is how many datagrams its counter passed over before that one: they are lost, or late.

@@ -542,3 +542,20 @@ func TestAGuardNamesALockThatAnEarlierReleaseKeeps(t *testing.T) {
 	must(t, held.Close())
 	must(t, signsInTime(t, guard, block.Header{Seq: 1, Size: 1}))
 }
+
+func TestGuard_FullDiskUsesNoNumber(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		guard, _ := newGuard(t, sharedPrivate)
+		m := sharing(t, guard)[2]
+		must(t, m.Close())
+		m.Config.DiskLimit = 8 << 20
+		m.Start()
+		must(t, m.WaitReady(nodetest.Context(t)))
+		large := shared(1, "")
+		large.Body = make([]byte, 9<<20)
+		_, err := m.PublishDraft(nodetest.Context(t), large)
+		wantError(t, err, larkcast.ErrDiskFull)
+		mustPublish(t, m, shared(1, "small"))
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/host/health"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/answers"
 )
@@ -120,7 +121,7 @@ func (p *Publication) obstacle(interrupted error) error {
 	_ = n.driver.Do(func() { // a closed node has nothing to add
 		lost = n.core.Chain.Lost(p.Producer)
 		if interrupted != nil {
-			for _, note := range n.observe().PublishNotes(new(n.core.Chain.Status())) {
+			for _, note := range (health.Node{Core: n.core, Network: n.network}).PublishNotes(new(n.core.Chain.PublishObstacles())) {
 				advice += ". " + strings.TrimSuffix(note.Text, ".")
 			}
 		}

@@ -282,3 +282,21 @@ func TestANodeWhoseOwnKeySignsElsewhereSaysSo(t *testing.T) {
 		}
 	})
 }
+
+func TestRetry_OnlyTheNodeOfTheFirstTryMakesTheBlock(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m, ctx := sharing(t, sharedPrivate)[2], nodetest.Context(t)
+		for _, id := range []string{"before any block", "after a block of this node"} {
+			d := shared(larkcast.NextSeq, id)
+			d.RequestID, d.Retry = id, true // the first try may be pending on a node that is cut off
+			_, err := m.PublishDraft(ctx, d)
+			wantError(t, err, larkcast.ErrAmbiguous)
+
+			d.Retry = false
+			must(t, m.AdmitsDraft(d, len(d.Body))) // a first try that comes no further
+			d.Retry = true
+			mustPublish(t, m, d)
+		}
+	})
+}

@@ -39,6 +39,7 @@ var (
 // d.Body, which may be empty, is the block's first bytes. With NoCopy the node also takes its spare capacity for the rest.
 // The draft is abandoned if ctx ends before the seal. A key can have 16 drafts open, and more get [ErrBusy].
 func (n *Node) Begin(ctx context.Context, d Draft) (*DraftWriter, error) {
+	n.noteFirstTry(d)
 	if d = d.opened(); d.read.hasher != nil {
 		d.Body = slices.Clip(d.Body) // every copy of the draft shares the room behind those bytes
 	}

@@ -217,14 +217,16 @@ func (c *chain) lists(key larkcast.Key) bool {
 // waiveQuorum is for a node that has seen two thirds of the voting power decide a block. Larkcast's own quorum counts nodes,
 // of which most may be full nodes that stay away. It guards against a number that is signed twice, which consensus does not mind.
 func (n *Node) waiveQuorum() {
-	if n.lark.Ready() == nil {
+	if n.lark.Ready() == nil || !hasNote(n.lark, "no_quorum") {
 		return
 	}
-	status, err := n.lark.Status()
-	if slices.ContainsFunc(status.Notes, func(note larkcast.Note) bool { return note.Code == "no_quorum" }) {
-		err = n.lark.ForceReady(n.ctx)
-	}
-	if err != nil {
+	if err := n.lark.ForceReady(n.ctx); err != nil {
 		n.log.Error("Cannot make Larkcast ready", "err", err)
 	}
+}
+
+// hasNote reports whether a node's status has a note. A closed node has none.
+func hasNote(node *larkcast.Node, code string) bool {
+	status, _ := node.Status()
+	return slices.ContainsFunc(status.Notes, func(note larkcast.Note) bool { return note.Code == code })
 }

@@ -117,9 +117,13 @@ func (n *Node) publish(rs *cstypes.RoundState) {
 }
 
 // submitProposal takes any number for a draft. Larkcast's numbers mean nothing to consensus, readers take siblings, and a
-// proposal that comes twice does no harm. So a number in the way is signed again, or done without.
+// proposal that comes twice does no harm. So a number in the way is signed again, or done without,
+// and silent trusted nodes are not waited for.
 func submitProposal(ctx context.Context, node *larkcast.Node, draft larkcast.Draft) error {
 	_, err := node.SubmitDraft(ctx, draft)
+	if errors.Is(err, larkcast.ErrNotReady) && hasNote(node, "key_awaits_trusted") && node.ForceReady(ctx) == nil {
+		_, err = node.SubmitDraft(ctx, draft)
+	}
 	if doubt, ok := errors.AsType[*larkcast.AmbiguousError](err); ok && doubt.Earlier == 0 {
 		draft.Seq = doubt.Next
 		_, err = node.SubmitDraft(ctx, draft)

@@ -96,7 +96,7 @@ func FuzzParseConfig(f *testing.F) {
 }
 
 func TestANumberOutOfRangeIsWrongUsage(t *testing.T) {
-	for _, arguments := range [][]string{{"publish", "--seq", "0", "-"}, {"follow", "--count", "0"}} {
+	for _, arguments := range [][]string{{"publish", "--seq", "0", "-"}, {"publish", "--producer", strings.Repeat("0", 64), "-"}, {"follow", "--count", "0"}} {
 		command := exec.Command("larkcast", append(arguments, "--data", t.TempDir())...)
 		if out, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != exitUsage {
 			t.Errorf("%q: %v: %s", arguments, command.ProcessState, out)

@@ -23,13 +23,13 @@ type publishCommand struct {
 	Seq  *uint64       `placeholder:"N" help:"The sequence number. With it, running the command again is safe. Without it, each run makes a new block."`
 	Wait time.Duration `default:"30s" help:"How long to wait for the confirmation."`
 
-	Spans    string       `placeholder:"FILE" help:"Where the block's public transactions lie, so that nodes which hold them are sent less. Each line is OFFSET LENGTH [ID]."`
-	Label    string       `placeholder:"TEXT" help:"Up to 64 bytes that are signed with the block, such as its height."`
-	Producer larkcast.Key `placeholder:"KEY" help:"Which of the node's signing keys publishes. By default, the node's own."`
-	Replace  bool         `help:"Sign --seq a second time, for a block that is lost or that other nodes reject."`
-	Stream   bool         `help:"Send the bytes to the peers as they come from --exec, and publish them at its end. A pipe is refused. Peers see them even if the command is killed first."`
-	Exec     bool         `help:"Take the argument for a bash command, whose output is the block. Nothing is published unless it exits 0, as must each part of a pipeline."`
-	Retry    string       `placeholder:"ID" help:"Go on with a publish whose outcome is unknown, by the ID that its error gave."`
+	Spans    string        `placeholder:"FILE" help:"Where the block's public transactions lie, so that nodes which hold them are sent less. Each line is OFFSET LENGTH [ID]."`
+	Label    string        `placeholder:"TEXT" help:"Up to 64 bytes that are signed with the block, such as its height."`
+	Producer *larkcast.Key `placeholder:"KEY" help:"Which of the node's signing keys publishes. By default, the node's own."`
+	Replace  bool          `help:"Sign --seq a second time, for a block that is lost or that other nodes reject."`
+	Stream   bool          `help:"Send the bytes to the peers as they come from --exec, and publish them at its end. A pipe is refused. Peers see them even if the command is killed first."`
+	Exec     bool          `help:"Take the argument for a bash command, whose output is the block. Nothing is published unless it exits 0, as must each part of a pipeline."`
+	Retry    string        `placeholder:"ID" help:"Go on with a publish whose outcome is unknown, by the ID that its error gave."`
 }
 
 // Validate makes these errors of usage.
@@ -40,11 +40,17 @@ func (c *publishCommand) Validate() error {
 	if c.Seq != nil && *c.Seq == 0 {
 		return errors.New("--seq starts at 1")
 	}
+	if c.Producer != nil && *c.Producer == (larkcast.Key{}) { // which a Draft takes for the node's own
+		return errors.New("--producer is all zeros, which is no key")
+	}
 	return nil
 }
 
 func (c *publishCommand) Run() error {
-	d := larkcast.Draft{Producer: c.Producer, Label: c.Label, Replace: c.Replace, RequestID: c.Retry, Retry: c.Retry != ""}
+	d := larkcast.Draft{Label: c.Label, Replace: c.Replace, RequestID: c.Retry, Retry: c.Retry != ""}
+	if c.Producer != nil {
+		d.Producer = *c.Producer
+	}
 	if c.Seq != nil {
 		d.Seq = *c.Seq
 	}

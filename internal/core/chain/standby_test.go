@@ -420,3 +420,27 @@ func TestAConfirmedSiblingSpreadsWhileItsReplicasAreDown(t *testing.T) {
 	w.run(5 * time.Second)
 	primary.wantGoneOn(confirmed)
 }
+
+func TestColdStandby_ReportsALostBlockThatItHasPassed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	primary, standby := w.nodes[0], w.nodes[1]
+	w.spread(primary.publish(100))
+	for _, n := range w.nodes[1:] {
+		n.Validate = deferLabel("bad")
+	}
+	primary.submit(chain.Request{Label: "bad", Body: w.body(100)})
+	w.spread(primary.answer(w.body(100), 0).Header)
+	primary.kill()
+	for _, n := range w.nodes[1:] {
+		n.Validate = rejectBad
+	}
+	w.run(3 * time.Second)
+	standby.signers = []signer.Signer{signer.Of(primary.private)}
+	standby.restart(nil)
+	w.ready(standby)
+	next := standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)})
+	w.until(time.Minute, "block 2 is called lost", func() bool { lost := standby.Lost(primary.key); return lost != nil && lost.Seq == 2 })
+	w.confirm(standby.submit(chain.Request{Producer: primary.key, Seq: 2, Replace: true, Body: w.body(100)}))
+	w.confirm(next)
+}

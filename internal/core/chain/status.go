@@ -87,6 +87,9 @@ func (c *Chain) Status() Status {
 	return s
 }
 
+// PublishObstacles is the part of Status that says what keeps the node's blocks from being signed or confirmed.
+func (c *Chain) PublishObstacles() publish.Status { return c.keys.Obstacles() }
+
 // Arrears returns how many blocks the node lacks, if most peers have long held some of them and it could save them. Else it is 0.
 // A producer's blocks do not count while the application defers one, since no link would bring them sooner.
 func (c *Chain) Arrears() (blocks uint64) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/bulk/latency"
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/core/chain/publish"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
@@ -55,7 +56,7 @@ func (n Node) retiredNotes(s *chain.Status) (notes []Note) {
 }
 
 // PublishNotes says what keeps this node's blocks from being confirmed.
-func (n Node) PublishNotes(s *chain.Status) (notes []Note) {
+func (n Node) PublishNotes(s *publish.Status) (notes []Note) {
 	table := n.Core.Overlay.Status()
 	peers, need := table.Contacts-table.Suspects, n.Network.Confirmations
 	switch hidden := n.Core.Overlay.BehindSentries(); {
@@ -71,6 +72,13 @@ func (n Node) PublishNotes(s *chain.Status) (notes []Note) {
 	}
 	if s.TrustedNeeded > 0 {
 		notes = append(notes, fewTrustedNote(s.TrustedNeeded, n.Core.Overlay.BehindSentries()))
+	}
+	for _, held := range s.Held {
+		code := "key_held"
+		if held.Why == publish.TrustedSilent {
+			code = "key_awaits_trusted"
+		}
+		notes = append(notes, Note{code, fmt.Sprintf("This node does not publish for %s, because %s.", held.Producer, held.Why)})
 	}
 	for _, lost := range s.Lost {
 		notes = append(notes, Note{"lost_block", fmt.Sprintf("Publishing has stopped, because %v. %s.", &lost, Replacing(&lost))})

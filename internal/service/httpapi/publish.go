@@ -86,7 +86,7 @@ func (a api) publish(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(a.checkPublishLength(r, d.Producer), a.node.Admits(d.Producer, int(min(max(0, r.ContentLength), larkcast.MaxBlockSize)))); err != nil {
+	if err := cmp.Or(a.checkPublishLength(r, d.Producer), a.node.AdmitsDraft(d, int(min(max(0, r.ContentLength), larkcast.MaxBlockSize)))); err != nil {
 		return err
 	}
 	d.Patience = max(cmp.Or(wait, DefaultWait), leastPatience)

@@ -67,6 +67,7 @@ func (b *Book) conclude(e entry, saved bool) {
 	case e.request == requestSum{}:
 		b.record(disowned)
 	default:
+		b.firstTries.add(e.request)
 		b.file.displaced++
 		b.record(disowned)
 	}

@@ -37,6 +37,8 @@ type Request struct {
 	// ID is the caller's name for the request, if any. Retry says that it may have been sent before.
 	ID    string
 	Retry bool
+	// Portable says that the key may sign on other nodes too.
+	Portable bool
 	// Began is when the call began, for a caller that sees every success which this process returns to it.
 	// It is nil for one whose answers can be lost.
 	Began *Moment
@@ -120,8 +122,10 @@ func (b *Book) choose(l *ledger, r Request, next uint64, latest *block.Header) (
 		return 0, &AmbiguousError{firstTry, next}
 	case doubt != nil:
 		return 0, doubt
-	case b.mayLieUnseen(l, r), r.ID != "" && l.last(query{trait: madeElsewhere}, retained) != 0:
-		return 0, &AmbiguousError{0, next} // a node that has signed for the key may have the first try pending
+	case b.mayLieUnseen(l, r):
+		return 0, &AmbiguousError{0, next}
+	case r.ID != "" && (r.Portable && !b.firstTries.has(sumOf(r.ID)) || l.last(query{trait: madeElsewhere}, retained) != 0):
+		return 0, &AmbiguousError{0, next} // another node with the key may have an earlier try pending
 	}
 	return next, nil
 }

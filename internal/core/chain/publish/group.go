@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
@@ -69,12 +70,13 @@ func (ks *Keys) originate(p *publisher, l *log.Log, group []*draft, restored *sh
 	}
 	ks.saver.SaveOwn(items, func(errs []error) {
 		if err := errs[len(errs)-1]; err != nil {
-			ks.node.Env.Count("save_failed")
-			ks.node.Env.Log.Error("cannot save this node's own block, so it is not published", "error", err)
+			ks.noteUnsaved(err)
 		}
 		for i, d := range group {
 			if errs[i] != nil && restored == nil {
-				ks.refundRate(p, d)
+				if ks.refundRate(p, d); p.InMemory() == nil {
+					errs[i] = fmt.Errorf("%w. Its signer has signed number %d, and if it keeps a record takes only the same bytes or a replacement", errs[i], d.header.Seq)
+				}
 			}
 			if errs[i] != nil {
 				ks.finish(p, Progress{Err: errs[i]})
@@ -85,6 +87,11 @@ func (ks *Keys) originate(p *publisher, l *log.Log, group []*draft, restored *sh
 		ks.served(p)
 		ks.publishNext()
 	})
+}
+
+func (ks *Keys) noteUnsaved(err error) {
+	ks.node.Env.Count("save_failed")
+	ks.node.Env.Log.Error("cannot save this node's own block, so it is not published", "error", err)
 }
 
 // letOut spreads and reports a key's first draft, which is on disk.

@@ -190,9 +190,13 @@ func (ks *Keys) holeWaitsHere(l *log.Log) bool {
 }
 
 // WaiveHoles makes lost blocks of those that the node's keys lack and do not get. They do without the skipped ones
-// that are lost, and sign in spite of deferred ones.
+// that are lost, and sign in spite of deferred ones and of silent trusted nodes.
 func (ks *Keys) WaiveHoles() {
 	for _, p := range ks.keys {
+		if p.survey.inquiry != nil {
+			p.survey.end()
+			ks.resume.Within(0)
+		}
 		if p.place.deferred { // peers hold those blocks
 			p.place.deferred = false
 			continue

@@ -3,14 +3,16 @@ package publish
 import (
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/core/chain/catchup"
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // A request for receipts leaves out the versions that the node lacks, since they may be lost everywhere. The peers are
 // asked for those after the receipts, so that a node that is cut off cannot end the search. One that nobody has is a lost block.
 
-// unfound is a lost predecessor that leaves no hole in the node's history: its number has another version, or was skipped.
+// unfound is a lost predecessor that leaves no hole in the node's history: its number has another version, or it was skipped or passed.
 type unfound struct {
 	seq   uint64        // zero if there is none
 	child *block.Header // the held block that names it, or nil if it was skipped
@@ -19,7 +21,8 @@ type unfound struct {
 // lostPredecessor returns the error for a key's unfound block, or nil once that has come, been replaced, expired or been passed by.
 func (ks *Keys) lostPredecessor(p *publisher, l *log.Log) *LostError {
 	u := p.unfound
-	if u.child != nil && ks.misses(p, l, u.child) && !ks.passedBy(p, l, u.child) || u.child == nil && ks.missesSkipped(p, u.seq) {
+	lacks := u.child != nil && (ks.misses(p, l, u.child) || ks.missesBody(l, u.child))
+	if lacks && !ks.passedBy(p, l, u.child) || u.child == nil && ks.missesSkipped(p, u.seq) {
 		return &LostError{Producer: p.Key, Seq: u.seq, Skipped: u.child == nil}
 	}
 	return nil
@@ -28,6 +31,29 @@ func (ks *Keys) lostPredecessor(p *publisher, l *log.Log) *LostError {
 // misses reports whether the node lacks a block's predecessor, and no later block can be confirmed without that.
 func (ks *Keys) misses(p *publisher, l *log.Log, h *block.Header) bool {
 	return h.Seq > max(l.Base, ks.strandedBelow(p)) && ks.logs.NeedsPredecessor(h) && !ks.logs.HoldsDownTo(h, h.Seq-1)
+}
+
+// missesBody is misses for a predecessor of which the node has only the header.
+func (ks *Keys) missesBody(l *log.Log, h *block.Header) bool {
+	parent := ks.logs.ProvenParent(h)
+	return parent != nil && parent.Seq >= l.Base && ks.node.Store.Passed(parent) && !ks.logs.Replaced(parent) && !ks.logs.PastWindow(parent)
+}
+
+// seekPassed has the bodies fetched that a request needs, and that the node passed before the key signed here. Replicas take
+// a producer to have what it names, so only this node can find such a block lost.
+func (ks *Keys) seekPassed(p *publisher, l *log.Log, b *pending, m *wire.Confirm) {
+	left := catchup.MaxNeeds / 2
+	for h := range ks.receipts.passedBelow(l, b.header, m) {
+		if !ks.wants.NeedBody(l, h) {
+			if child := ks.ancestorAt(b.header, h.Seq+1); child != nil && ks.missesBody(l, child) {
+				ks.noteUnfound(p, l, b, child)
+				return
+			}
+		}
+		if left--; left == 0 {
+			return
+		}
+	}
 }
 
 // missesSkipped is misses for a number before the node's history. It has expired if any peer has pruned it.

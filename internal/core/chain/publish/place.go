@@ -20,9 +20,11 @@ type place struct {
 	// standby a conflict with the block that was still on its way.
 	elsewhere bool
 	askedAt   env.Time // or zero
-	// unfollowed says that the key was unlisted, so the last start has not asked about it. Then a quorum must
+	// unfollowed says that the last start has not asked about the key: it was unlisted, or no sentry could. Then a quorum must
 	// answer. unanswered says that none has within AnswerWait, and that publishes are refused until one does.
 	unfollowed, unanswered bool
+	// blind says that the last start ended without a ready sentry that lists the key.
+	blind bool
 	// deferred says that the last start has done without blocks of the key that the application still defers. Publishes are refused meanwhile.
 	deferred bool
 	// rated says that the key's rate takes in the blocks that it signed in earlier runs and on other nodes.
@@ -37,6 +39,7 @@ type place struct {
 func (ks *Keys) ForgetPlaces() {
 	for _, p := range ks.keys {
 		p.place = place{}
+		p.survey.suspend()
 	}
 	ks.resume.Within(0)
 }
@@ -46,13 +49,16 @@ func (ks *Keys) TakePlaces(forced bool) {
 	blind := ks.node.Table.BehindSentries() && !ks.memory.Quorum(func(r *peers.Row) bool { return r.Complete && !r.Blind })
 	for _, p := range ks.keys {
 		unasked := (p.place.unfollowed || blind && p.listed) && !forced
-		p.place = place{elsewhere: unasked, unfollowed: unasked}
+		p.place = place{elsewhere: unasked, unfollowed: unasked, blind: unasked && blind}
 		l := ks.logs.Of(p.Key)
 		if l == nil || l.Closed() {
 			continue
 		}
 		if spared, deferred := ks.tracker.Spared(); spared == l && deferred && !forced {
 			p.place.deferred, p.place.elsewhere = true, true
+		}
+		if forced {
+			p.survey.end()
 		}
 		ks.mayNumber(p)
 		ks.watchHole(p, l)
@@ -90,7 +96,7 @@ func (ks *Keys) mayNumber(p *publisher) bool {
 		}
 		ks.node.ReviewWithin(0)
 	}
-	return !p.place.elsewhere && p.place.hole.state != unoffered
+	return ks.surveyed(p) && !p.place.elsewhere && p.place.hole.state != unoffered
 }
 
 // ReviewPlaces moves the questions about a running node's keys on, and reports whether any is open.
@@ -108,7 +114,7 @@ func (ks *Keys) ReviewPlaces() (busy bool) {
 			busy = ks.reviewLostVersions(p, l) || busy
 			ks.reviewMissing(p)
 		}
-		busy = busy || at.askedAt != 0
+		busy = ks.reviewSurvey(p, l) || busy || at.askedAt != 0
 	}
 	return busy
 }

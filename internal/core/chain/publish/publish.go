@@ -95,6 +95,7 @@ func New(c Config) (*Keys, *Receipts) {
 		p := &publisher{Signer: s, peerBases: peerBases{}, prunedBases: peerBases{}}
 		ks.keys = append(ks.keys, p)
 		ks.loadHolds(p)
+		p.survey.owed = ks.signedElsewhere(s.Key)
 		if latest := ks.node.Store.Latest(s.Key); latest != nil {
 			p.topAtStart = latest.Seq
 		}
@@ -120,6 +121,7 @@ type publisher struct {
 	damaged     []*block.Header // its blocks that the disk has lately lost, which their bytes can restore
 	shown       []*block.Header // its genuine headers that peers have lately sent, and that were not held
 	place       place
+	survey      survey
 	listed      bool // at the last change of the lists
 
 	holds        []store.Hold // of old blocks that were confirmed within the last window, in order

@@ -32,8 +32,12 @@ func (ks *Keys) trustedNeeded() int {
 	if !ks.node.Network.TrustedConfirmations {
 		return 0
 	}
-	others := len(ks.node.Trust.Listed()) - log.One(ks.node.Trust.SelfListed())
-	return min(trustedReceipts, others, ks.node.Network.Confirmations)
+	return min(trustedReceipts, ks.otherListed(), ks.node.Network.Confirmations)
+}
+
+// otherListed returns how many trusted nodes the network file lists, apart from this one.
+func (ks *Keys) otherListed() int {
+	return len(ks.node.Trust.Listed()) - log.One(ks.node.Trust.SelfListed())
 }
 
 // lacksTrusted reports whether too few of the nodes that are listed now have signed receipts.

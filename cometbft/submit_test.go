@@ -19,19 +19,13 @@ func TestProposal_WaitsForNoSilentTrustedNode(t *testing.T) {
 	t.Parallel()
 	nodetest.Virtual(t, func(t *testing.T) {
 		net := nodetest.New(t, 6)
-		for _, m := range net.Members[1:] {
-			net.Network.Trusted = append(net.Network.Trusted, m.Trusted())
-		}
 		net.Network.Confirmations = 2
-		net.Write()
+		net.Trust(net.Members[1:]...)
 		m := net.StartAll()[0]
 		m.MustPublish([]byte("one"))
-		for _, stopped := range []*nodetest.Member{net.Members[4], net.Members[5], m} {
-			nodetest.Must(t, stopped.Close())
-		}
+		nodetest.Must(t, net.Members[4].Close())
+		nodetest.Must(t, net.Members[5].Close())
 		m.LoseBlocks()
-		ctx := nodetest.Context(t)
-		nodetest.Must(t, m.Start().WaitReady(ctx))
-		nodetest.Must(t, submitProposal(ctx, m.Node, larkcast.Draft{Body: []byte("a proposal")}))
+		nodetest.Must(t, submitProposal(nodetest.Context(t), m.Node, larkcast.Draft{Body: []byte("a proposal")}))
 	})
 }

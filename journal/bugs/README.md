@@ -5,6 +5,13 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Publishing, confirming and forks
 
+- [Answers of `pending` froze the node](pending-answers-freeze-the-node.md)
+- [A validator was ready, had no note, and refused every publish](held-key-has-no-note.md)
+- [A standby never reported a lost block that it had passed](cold-standby-misses-a-passed-lost-block.md)
+- [A publish that did not fit used up its number in the guard](full-disk-uses-a-guarded-number.md)
+- [A retry by ID made a second block on a node that had seen no other signer](retry-by-id-doubles-on-an-unaware-node.md)
+- [With five trusted nodes, a lost disk signed a confirmed number again](lost-disk-signs-a-confirmed-number.md)
+- [A replica that came back with a new key and a new port counted twice](replica-on-tcp-counts-twice.md)
 - [Confirmations of an earlier network counted for new blocks](answers-outlive-their-network.md)
 - [A whole block waited behind a rival that only a forger had](block-waits-behind-unserved-rival.md)
 - [A node that woke from a pause answered `busy`](busy-after-a-pause.md)
@@ -793,6 +800,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## The API, the command and operations
 
+- [`publish --producer` with a key of zeros signed with the node's own](zero-producer-signs-with-the-nodes-key.md)
 - [Large answers took memory without a bound](answers-memory.md)
 - [All kinds of request at once outgrew the stated memory](api-memory-all-kinds.md)
 - [Requests within the limits took gigabytes](api-memory.md)

@@ -33,7 +33,7 @@ And a receipt carries only a sample, which is the same for every salt if the bod
 ## Cost
 
 The first such block is confirmed after about 4.5 s, and later ones after 3 s. A producer behind NAT whose block is 2.8 s late reads it once more for each round, and has up to `confirmations` + 3 contacts relay each request.
-A block whose bytes are nearly all alike gets no round, and waits for a later block's confirmation. So for it the bug is **open**, and `TestStandInsConfirmABlockWhoseBytesAreAllAlike` is expected to fail. The wire is unchanged.
+A block whose bytes are nearly all alike gets no round, and waits for a later block's confirmation. That was [fixed later](replica-on-tcp-counts-twice.md).
 
 ## Test
 

@@ -224,6 +224,7 @@ func translate(err error) error {
 		{votes.ErrBusy, ErrBusy},
 		{votes.ErrOverload, ErrBusy},
 		{votes.ErrUnheard, ErrBusy},
+		{votes.ErrNoHolder, ErrBusy},
 		{votes.ErrNotVoter, ErrNotListed},
 		{votes.ErrStale, ErrSigner},
 		{store.ErrFull, ErrDiskFull},

@@ -334,7 +334,7 @@ func (o *outbox) dispatch(votes []*wire.Vote, again bool) int {
 func (o *outbox) affords(step *route.Step, votes []*wire.Vote) bool {
 	rate, copies := o.recent.value(o.env.Now())+float64(o.queuedBytes)/sendTurn.Seconds(), len(step.Cells)+len(step.Members)
 	switch {
-	case o.relay.table.BehindSentries() || o.goodput.congested():
+	case o.relay.table.BehindSentries() || o.goodput.congested() || o.relay.interest.bridge.apart():
 		return false
 	case len(step.Cells) == 0 && rate > unackedRate:
 		return false

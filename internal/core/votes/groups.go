@@ -59,10 +59,15 @@ type interest struct {
 	voters     []uint32 // the tags of the keys that have cast here
 	serial     uint32
 
-	holdUntil, passingUntil, echoesUntil env.Time
-	retell                               int
-	timer                                *env.Timer
-	peers                                peer.Slot[peerInterest]
+	// The node is a holder until holdUntil, and if it has room until helpUntil. It has none until crowdedUntil.
+	holdUntil, helpUntil, crowdedUntil env.Time
+	passingUntil, echoesUntil          env.Time
+	// demand returns the bytes a second of the votes that a peer has lately had, in the groups that the node takes.
+	demand func() float64
+	bridge bridge
+	retell int
+	timer  *env.Timer
+	peers  peer.Slot[peerInterest]
 }
 
 // peerInterest is what a peer has said, and been told.
@@ -72,6 +77,8 @@ type peerInterest struct {
 	voters       []uint32
 	passingUntil env.Time
 	echoes       map[uint64]bool // the times of votes that it has passed here
+	anchor       uint64
+	bridge       bool
 
 	toldNarrow bool
 	toldAt     env.Time
@@ -79,6 +86,7 @@ type peerInterest struct {
 
 func newInterest(c Config, r *relay) *interest {
 	i := &interest{env: c.Env, relay: r, window: r.window, self: c.Self, judges: c.Judge != nil, holdUntil: c.Env.Now() + Window}
+	i.bridge = bridge{env: c.Env, interest: i, probe: c.Probe, ready: c.Ready, apartSince: env.Never, aloneSince: env.Never}
 	i.timer = c.Env.NewTimer(i.review)
 	return i
 }
@@ -104,9 +112,7 @@ func (v *Votes) Renewed(p *peer.Peer) {
 	if known := v.relay.interest.peers.Find(p); known != nil {
 		*known = peerInterest{}
 	}
-	if met := v.intake.losses.elders.met.Find(p); met != nil {
-		*met = 0
-	}
+	v.intake.losses.elders.forget(p)
 }
 
 // holds reports whether a peer takes every vote, as far as the node knows.
@@ -144,19 +150,48 @@ func (i *interest) needed() bool {
 		return true
 	}
 	up, down := i.relay.out.uplink.Rates()
-	if table.Reachable() && i.self.Top()%holdersByLot == 0 && down*fetchShare > i.relay.load.networkBytes() {
+	if i.networkBytes() > down*pushedShare { // once narrow, it needs some polls to learn the load again
+		i.crowdedUntil = now + relaySetTerm
+	}
+	room := i.hasRoom()
+	if room && (now < i.helpUntil || table.Reachable() && i.self.Top()%holdersByLot == 0 && down*fetchShare > i.networkBytes()) {
 		return true
 	}
 	speed := func(up float64) float64 { return math.Round(math.Log2(up)) }
 	own, better := speed(min(up, peer.BelievedKbit*wire.Kbit)), 0 // as its peers rank it
-	for _, p := range table.Within(i.self.Subtree(table.Depth())) {
-		// Blame is no reason to doubt a holder: it comes of lag and lost datagrams too, and more holders would add to those.
-		theirs, sound := speed(route.Uplink(p)), !p.Gone && !p.Unanswering(now) && !p.Banned(now)
-		if p.Reachable && i.holds(p) && sound && (!table.Reachable() || theirs > own || theirs == own && p.ID.Top() < i.self.Top()) {
+	for _, p := range i.neighbours() {
+		theirs, theirRoom := speed(route.Uplink(p)), roomOf(p) == 0 || roomOf(p) >= i.networkBytes()
+		switch {
+		case !p.Reachable || !i.standingHolder(p) || room && !theirRoom:
+		case theirRoom && !room: // a holder without room loses its own groups too, so it is the last resort
+			return false
+		case !table.Reachable() || theirs > own || theirs == own && p.ID.Top() < i.self.Top():
 			better++
 		}
 	}
 	return better < holdersEach
+}
+
+// networkBytes returns the bytes a second of all groups' votes. A holder is not sent those that its downlink has no room for.
+func (i *interest) networkBytes() float64 { return max(i.relay.load.networkBytes(), i.demand()) }
+
+// hasRoom reports whether all votes have lately fitted the node's downlink.
+func (i *interest) hasRoom() bool { return i.env.Now() >= i.crowdedUntil }
+
+func (i *interest) neighbours() []*peer.Peer {
+	return i.relay.table.Within(i.self.Subtree(i.relay.table.Depth()))
+}
+
+// sound reports whether a peer is alive. Blame is no reason to doubt a holder: it comes of lag and lost datagrams too,
+// and more holders would add to those.
+func (i *interest) sound(p *peer.Peer) bool {
+	return !p.Gone && !p.Unanswering(i.env.Now()) && !p.Banned(i.env.Now())
+}
+
+// standingHolder reports whether a peer is alive and takes every vote, and not only as a bridge.
+func (i *interest) standingHolder(p *peer.Peer) bool {
+	known := i.peers.Find(p)
+	return (known == nil || known.groups == wire.AllGroups && !known.bridge) && i.sound(p)
 }
 
 // wantedGroups returns the groups that are read, or have lately been.
@@ -177,16 +212,22 @@ func (i *interest) review() {
 	}
 	i.timer.Reset(reviewPause)
 	groups := i.wantedGroups()
-	if groups != wire.AllGroups && i.needed() {
-		groups = wire.AllGroups
-		if i.window.narrow() { // a holder that comes and goes would fetch the window each time
-			i.holdUntil = max(i.holdUntil, i.env.Now()+relaySetTerm)
+	needed := groups != wire.AllGroups && i.needed()
+	if needed && i.window.narrow() { // a holder that comes and goes would fetch the window each time
+		i.helpUntil = max(i.helpUntil, i.env.Now()+relaySetTerm)
+	}
+	news := i.bridge.review(needed || groups == wire.AllGroups)
+	if needed || i.bridge.active {
+		if groups = wire.AllGroups; i.window.narrow() {
 			i.env.Count("vote_holds")
 		}
 	}
 	if was := i.window.groups; groups != was {
 		i.window.take(groups)
 		i.changed(was)
+		news = true
+	}
+	if news {
 		i.serial, i.retell = i.serial+1, 1+retellings
 	}
 	if i.retell > 0 {
@@ -212,14 +253,18 @@ func (i *interest) tellNeighbours() {
 }
 
 func (i *interest) tell(p *peer.Peer) {
-	if p.Gone || !knowsGroups(p) {
-		return
+	if !p.Gone && knowsGroups(p) {
+		i.relay.out.send(p, rankControl, i.message(p))
 	}
-	known, m := i.peers.Of(p), &wire.VoteInterest{Serial: i.serial, Groups: i.window.groups}
+}
+
+// message returns the node's interest, and notes that a peer is told it.
+func (i *interest) message(to *peer.Peer) *wire.VoteInterest {
+	known, m := i.peers.Of(to), &wire.VoteInterest{Serial: i.serial, Groups: i.window.groups, Anchor: i.bridge.anchorID(), Bridge: i.bridge.active}
 	if known.toldNarrow, known.toldAt = i.window.narrow(), i.env.Now(); known.toldNarrow {
 		m.Voters, m.Passing = i.voters, i.env.Now() < i.passingUntil
 	}
-	i.relay.out.send(p, rankControl, m)
+	return m
 }
 
 // remind tells a peer that has taken the node for a holder.
@@ -236,11 +281,11 @@ func (i *interest) doubt() {
 	}
 }
 
-// abandoned makes the node a holder, after holders have left its wants unanswered. Hostile ones so bring back a network in which
-// all hold. Under an overload that would only add to it.
+// abandoned makes the node a holder if it has room, after holders have left its wants unanswered. Hostile ones so bring back a network
+// in which all hold. Under an overload that would only add to it.
 func (i *interest) abandoned() {
 	if load := i.relay.load; i.window.narrow() && i.env.Lag() == 0 && !load.neighbourLag.Widespread() && !load.strained() {
-		i.holdUntil = i.env.Now() + holdTerm
+		i.helpUntil = i.env.Now() + holdTerm
 		i.timer.Within(0)
 	}
 }
@@ -294,9 +339,13 @@ func (i *interest) passes(lastHop bool) {
 func (i *interest) heard(from *peer.Peer, m *wire.VoteInterest) {
 	if known := i.peers.Of(from); m.Serial >= known.serial {
 		known.serial, known.groups, known.voters = m.Serial, m.Groups, m.Voters
+		known.anchor, known.bridge = m.Anchor, m.Bridge
 		if m.Passing {
 			known.passingUntil = i.env.Now() + passingTerm
 		}
+	}
+	if m.Unreached != 0 {
+		i.bridge.asked(from, m.Unreached)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/ask"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -18,7 +19,7 @@ const (
 	summedPeriods = 1 << 10
 	// A holder is asked for its accounts every accountPause, or every hearingPause while a period is in doubt.
 	accountPause, hearingPause = 2 * time.Second, 400 * time.Millisecond
-	// mostRuns is how many stretches with different groups one holder is asked about at a time.
+	// mostRuns is how many stretches with different groups one holder is asked about at a time. The last takes in the rest of the page.
 	mostRuns = 8
 )
 
@@ -55,8 +56,10 @@ type accounts struct {
 // account is what is known of the named groups in one period.
 type account struct {
 	groups wire.Groups
-	// most is the most votes that a holder has had, and refused how many came that the application did not accept.
-	most, refused, reported int
+	// most is the most votes that a holder has had.
+	most, reported int
+	// rejected and deferred are the votes that came, and that the application did not accept. Holders may or may not have.
+	rejected, deferred wire.SlotSum
 	// due is when the hearing ends, or zero if there is none. agrees has the latest word of each holder in it, with nil for this node.
 	due    env.Time
 	agrees map[*peer.Peer]bool
@@ -66,6 +69,9 @@ type account struct {
 	// heard says that it has had a hearing, and unknown that it has been reported as such.
 	heard, unknown bool
 }
+
+// refused returns how many votes came that the application did not accept.
+func (a *account) refused() int { return int(a.rejected.Count + a.deferred.Count) }
 
 // witnesses returns how many holders agree with the node in the hearing, and how many do not.
 func (a *account) witnesses() (agreeing, doubting int) {
@@ -132,7 +138,7 @@ func (as *accounts) pass() {
 			as.periods[period] = a
 		}
 		if a.offset-offset >= clockStep.Microseconds() || !a.groups.Covers(as.named) {
-			*a = account{groups: a.groups.With(as.named), refused: a.refused, due: a.due, repassed: a.repassed || a.offset-offset >= clockStep.Microseconds()}
+			*a = account{groups: a.groups.With(as.named), rejected: a.rejected, deferred: a.deferred, due: a.due, repassed: a.repassed || a.offset-offset >= clockStep.Microseconds()}
 		}
 		a.offset = offset
 		as.await(period, a)
@@ -151,11 +157,15 @@ func (as *accounts) await(period uint64, a *account) {
 }
 
 // judged notes a genuine vote that the application has accepted, or never will.
-func (as *accounts) judged(vote *wire.Vote, accepted bool) {
+func (as *accounts) judged(vote *wire.Vote, verdict judge.Verdict) {
 	period := periodOf(vote.Time >> slotBits)
-	if !accepted {
-		if a := as.periods[period]; a != nil && a.groups.Takes(vote) {
-			a.refused++
+	if verdict != judge.Accept {
+		switch a, one := as.periods[period], (wire.SlotSum{Count: 1, Sum: uint32(vote.ShortID())}); {
+		case a == nil || !a.groups.Takes(vote):
+		case verdict == judge.Reject:
+			a.rejected = plus(a.rejected, one)
+		default:
+			a.deferred = plus(a.deferred, one)
 		}
 		return
 	}
@@ -169,6 +179,10 @@ func (as *accounts) judged(vote *wire.Vote, accepted bool) {
 		as.latest, as.latestPeriod = as.had[period], period
 	}
 	as.latest.add(vote, 1)
+}
+
+func plus(a, b wire.SlotSum) wire.SlotSum {
+	return wire.SlotSum{Count: a.Count + b.Count, Sum: a.Sum + b.Sum}
 }
 
 // summed reports whether a period's votes are still known by group.
@@ -214,7 +228,11 @@ func (as *accounts) answer(want *wire.VoteAccountWant) *wire.VoteAccount {
 		if len(counts) > 0 && as.losses.ended(period) {
 			as.losses.merge(period, counts)
 		}
-		m.Periods = append(m.Periods, as.own(period, groups))
+		account := as.own(period, groups)
+		if as.window.forwarded.sheet(period).stranded { // the holders of that time are gone, and some votes may never have reached them
+			account = wire.PeriodAccount{Standing: wire.ShortUnsummed}
+		}
+		m.Periods = append(m.Periods, account)
 	}
 	return m
 }
@@ -280,6 +298,9 @@ func (as *accounts) askAbout(end uint64) {
 		for want.First > first && as.groupsIn(want.First-1) == want.Groups {
 			want.First--
 		}
+		if runs == mostRuns-1 && want.First > first {
+			want.First, want.Groups = first, as.lasting(first, end)
+		}
 		want.Periods, want.Own = uint8(end-want.First), as.ownCounts(want.First, end)
 		end = want.First
 		switch {
@@ -291,6 +312,21 @@ func (as *accounts) askAbout(end uint64) {
 			as.losses.out.send(holder, rankControl, want)
 		}
 	}
+}
+
+// lasting returns the groups that were read throughout the periods that have an account. If there are none it returns those of
+// the latest such period, since a holder's standing says something of any group.
+func (as *accounts) lasting(first, end uint64) wire.Groups {
+	common, latest := wire.AllGroups, wire.NoGroups
+	for period := first; period < end; period++ {
+		if a := as.periods[period]; a != nil {
+			common, latest = common.Common(a.groups), a.groups
+		}
+	}
+	if common == wire.NoGroups || latest == wire.NoGroups {
+		return latest
+	}
+	return common
 }
 
 // nextHolder draws a holder that gives accounts, if it can another than the last few. It returns nil if there is none.
@@ -347,41 +383,43 @@ func (as *accounts) take(holder *peer.Peer, want *wire.VoteAccountWant, given []
 	groups := slices.Collect(want.Groups.All())
 	for i := range int(want.Periods) {
 		period := want.First + uint64(i)
-		a := as.periods[period]
-		switch {
-		case a == nil || a.groups != want.Groups:
-		case i < len(given) && given[i].Standing != wire.Uncounted:
-			as.weigh(holder, period, a, given[i], as.sum(period, groups))
-		default:
-			as.weigh(nil, period, a, as.own(period, groups), as.sum(period, groups))
+		a, witness, theirs := as.periods[period], holder, wire.PeriodAccount{}
+		if i < len(given) {
+			theirs = given[i]
+		}
+		if a != nil && theirs.Standing == wire.Uncounted {
+			witness, theirs = nil, as.own(period, groups)
+		}
+		if a == nil || theirs.Standing == wire.Uncounted {
+			continue
+		}
+		agrees := theirs.Standing == wire.Whole || theirs.Standing == wire.WholeUnsummed
+		if theirs.Standing.Summed() && as.summed(period) && a.groups.Covers(want.Groups) {
+			agrees = as.compare(period, a, theirs.Votes, as.sum(period, groups)) && agrees
+		}
+		if !agrees && !a.unknown {
+			as.await(period, a)
+		}
+		if a.due > 0 && (!agrees || a.groups == want.Groups) { // an account of other groups can only raise a doubt
+			if a.agrees == nil {
+				a.agrees = map[*peer.Peer]bool{}
+			}
+			a.agrees[witness] = agrees
 		}
 	}
 }
 
-func (as *accounts) weigh(holder *peer.Peer, period uint64, a *account, theirs wire.PeriodAccount, ours wire.SlotSum) {
-	if theirs.Standing == wire.Uncounted {
-		return
-	}
-	agrees := theirs.Standing == wire.Whole || theirs.Standing == wire.WholeUnsummed
-	if theirs.Standing.Summed() && as.summed(period) {
-		count := as.window.credible(theirs.Votes.Count)
-		if count > int(ours.Count)+a.refused+a.reported {
-			a.most = max(a.most, count)
-			as.await(period, a)
-			as.losses.lacks(period<<periodBits, lastSlotOf(period))
-		}
-		// A holder that has other votes than this node, and no more, was on another side than it.
-		agrees = agrees && (theirs.Votes == ours || count > int(ours.Count) || a.refused > 0)
-	}
-	if !agrees && !a.unknown {
+// compare notes the votes that a holder has had beyond the node's own, in some of an account's groups. It reports whether
+// those explain the difference. A holder that has other votes than this node, and no more, was on another side than it.
+func (as *accounts) compare(period uint64, a *account, theirs, ours wire.SlotSum) (explained bool) {
+	beyond := as.window.credible(theirs.Count) - int(ours.Count)
+	if beyond > a.refused()+a.reported {
+		a.most = max(a.most, int(as.sum(period, slices.Collect(a.groups.All())).Count)+beyond)
 		as.await(period, a)
+		as.losses.lacks(period<<periodBits, lastSlotOf(period))
 	}
-	if a.due > 0 {
-		if a.agrees == nil {
-			a.agrees = map[*peer.Peer]bool{}
-		}
-		a.agrees[holder] = agrees
-	}
+	// Which of the deferred votes a holder's judge has accepted in time is chance.
+	return theirs == ours || theirs == plus(ours, a.rejected) || beyond > a.refused() || a.deferred.Count > 0
 }
 
 // decide reports what the node lacks of a period, and whether that may not be all.
@@ -391,7 +429,7 @@ func (as *accounts) decide(period uint64, a *account) {
 	a.due, a.agrees, a.heard = 0, nil, true
 	groups := slices.Collect(a.groups.All())
 	own := as.own(period, groups).Standing
-	if lost := a.most - int(as.sum(period, groups).Count) - a.refused - a.reported; lost > 0 {
+	if lost := a.most - int(as.sum(period, groups).Count) - a.refused() - a.reported; lost > 0 {
 		a.reported += lost
 		as.report(Lost, lost, a.groups, period, period)
 		if own == wire.Uncounted { // a holder counts by its census
@@ -405,5 +443,5 @@ func (as *accounts) decide(period uint64, a *account) {
 }
 
 func (as *accounts) report(kind LossKind, votes int, groups wire.Groups, first, last uint64) {
-	as.losses.reporter.report(Loss{Kind: kind, Votes: votes, From: timeOfPeriod(first), To: timeOfPeriod(last+1) - 1, Named: true, Groups: groups})
+	as.losses.reporter.report(Loss{Kind: kind, Votes: votes, From: timeOfPeriod(first), To: timeOfPeriod(last+1) - 1, Source: ByAccounts, Groups: groups})
 }

@@ -70,6 +70,8 @@ type sheet struct {
 	repassed, unheard bool
 	// unlisted is how many rows were begun for voters that the node did not list.
 	unlisted int
+	// stranded says that some voter has not seen all of its votes get out.
+	stranded bool
 	// erased says that the rows were dropped to save memory.
 	erased bool
 }
@@ -232,7 +234,7 @@ func (c *census) digests(first uint64, periods int) (digests []uint32) {
 // page answers a peer's question.
 func (c *census) page(want *wire.VoteCensusWant) *wire.VoteCensus {
 	s := cmp.Or(c.sheets[want.Period], &sheet{})
-	page := &wire.VoteCensus{Period: want.Period, Digest: s.digest}
+	page := &wire.VoteCensus{Period: want.Period, Digest: s.digest, Stranded: s.stranded}
 	first, _ := s.search(want.From)
 	for _, r := range s.rows[first:] {
 		if len(page.Voters) == pageRows {
@@ -405,6 +407,7 @@ func (f *forwarded) begin(period uint64, own *census) *census {
 	c := new(census)
 	f.censuses[period], f.order = c, append(f.order, period)
 	if s := own.sheets[period]; s != nil {
+		c.sheet(period).stranded = s.stranded
 		for _, r := range s.rows {
 			c.merge(c.sheet(period), wire.VoterCount{Voter: r.voter, Count: r.cast})
 		}

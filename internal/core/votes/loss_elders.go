@@ -17,6 +17,13 @@ type elders struct {
 	outlived uint64
 }
 
+// forget notes that a peer may have no counts of the past: it has started again, or is narrow.
+func (e *elders) forget(p *peer.Peer) {
+	if met := e.met.Find(p); met != nil {
+		*met = 0
+	}
+}
+
 // recallOutlived looks at the node's holders, if some keys vote through it.
 func (l *losses) recallOutlived(holders []*peer.Peer, voters []uint32) {
 	w, now, eldest := l.window, l.env.Now(), env.Never

@@ -247,6 +247,7 @@ func (w *window) strand(v *wire.Vote) {
 		s.stranded = append(s.stranded, v)
 		w.owe(s.index, s.index)
 	}
+	w.census.sheet(periodOf(v.Time >> slotBits)).stranded = true
 	w.recall(periodOf(v.Time >> slotBits))
 }
 

@@ -95,12 +95,15 @@ func (s Groups) With(other Groups) Groups {
 func (s Groups) Covers(other Groups) bool { return s.With(other) == s }
 
 // Meets reports whether two sets share a member.
-func (s Groups) Meets(other Groups) bool {
+func (s Groups) Meets(other Groups) bool { return s.Common(other) != NoGroups }
+
+// Common returns the intersection of two sets.
+func (s Groups) Common(other Groups) Groups {
 	b := s.bitmap()
 	for i, eight := range other.bitmap() {
 		b[i] &= eight
 	}
-	return b != groupBits{}
+	return b.set()
 }
 
 func groups(c *coder, s *Groups) {
@@ -119,6 +122,12 @@ type VoteInterest struct {
 	Voters []uint32
 	// Passing asks for every vote for the next 3 s: the sender has passed a duty on, and awaits its echo.
 	Passing bool
+	// Anchor, from a narrow node or a bridge, is the first 8 bytes of the ID of a holder that it reaches, or zero.
+	Anchor uint64
+	// Bridge says that the sender takes every vote only for the sake of a peer that cannot reach its anchor.
+	Bridge bool
+	// Unreached is the receiver's anchor if the sender cannot reach that, and else zero. It asks the receiver to be a bridge.
+	Unreached uint64
 }
 
 // VoteAccountWant asks what the receiver has had of some groups in consecutive periods.
@@ -182,6 +191,9 @@ func (m *VoteInterest) code(c *coder) {
 	groups(c, &m.Groups)
 	list(c, &m.Voters, u32)
 	c.flag(&m.Passing)
+	omissible(c, &m.Anchor, varint)
+	omissible(c, &m.Bridge, (*coder).flag)
+	omissible(c, &m.Unreached, varint)
 	c.require(len(m.Voters) <= MaxInterestVoters)
 }
 

@@ -1,0 +1,140 @@
+package votes
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/judge"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// restart starts a node again, and has its peers renew their sessions with it.
+func (n *node) restart() {
+	n.start()
+	for _, other := range n.w.nodes {
+		if other != n {
+			other.do(func() { other.Renewed(other.view[n]) })
+		}
+	}
+}
+
+// Under load a vote waits in the intake for a moment, and the pause begins then.
+func TestPausedVoter_VotesSpreadOrAreReported(t *testing.T) {
+	t.Parallel()
+	for _, pause := range []time.Duration{2 * Window, 2 * retention} {
+		for _, holds := range []bool{false, true} {
+			w, narrow, holders := narrowWorld(t)
+			voter, all := narrow[0], holders[0]
+			if holds {
+				voter = holders[1]
+			}
+			all.do(func() { all.Read(true, wire.NoGroups) })
+			w.vote(narrow[2:], 400, Window)
+			var cast []string
+			for range 5 {
+				if data := "\x01" + w.ballot(64); voter.cast(data) == nil {
+					cast, w.signed[data] = append(cast, data), voter.caster.stamp
+				}
+			}
+			voter.Paused = true
+			w.run(pause)
+			voter.Paused = false
+			voter.do(func() {})
+			w.run(tellingTime)
+			if pause < retention {
+				w.expect(w.nodes, cast, 1)
+				continue
+			}
+			for _, n := range []*node{all.toldOf(), narrow[1].toldOf(1), voter.toldOf(1)} {
+				if lost := n.expectTold(cast); n.missed > lost {
+					t.Errorf("readers were told of %d of %d lost votes", n.missed, lost)
+				}
+			}
+		}
+	}
+}
+
+func TestAccounts_ChangingGroupsHidesNoLoss(t *testing.T) {
+	t.Parallel()
+	w, narrow, _ := narrowWorld(t)
+	voter, readers, turn := narrow[0], narrow[1:], byte(0)
+	rotate := func(d time.Duration) {
+		for range d / (3 * time.Second) {
+			turn++
+			for _, n := range readers {
+				n.read(1, 4+turn%200)
+			}
+			w.run(3 * time.Second)
+		}
+	}
+	rotate(5 * time.Minute)
+	expectNoReports(t, w.nodes)
+	w.part([]*node{voter})
+	cast := w.voteInGroups(time.Second, voter)
+	rotate(time.Minute)
+	w.part(nil)
+	rotate(tellingTime)
+	for _, n := range readers {
+		n.toldOf(1).expectTold(cast[1])
+	}
+}
+
+func TestAccounts_RestartedHoldersHideNoLossAndInventNone(t *testing.T) {
+	t.Parallel()
+	for _, cut := range []bool{false, true} {
+		w, narrow, holders := narrowWorld(t)
+		voter, readers := narrow[0], narrow[1:]
+		if cut {
+			w.part([]*node{voter})
+		}
+		cast := w.voteInGroups(time.Second, voter)
+		w.run(tellingTime)
+		for _, n := range holders {
+			n.restart()
+			w.run(time.Second)
+		}
+		w.part(nil)
+		w.run(tellingTime)
+		if !cut {
+			for _, n := range readers { // nobody is left to vouch for the time just before the restarts
+				n.reports = slices.DeleteFunc(n.reports, func(l Loss) bool { return l.From > w.signed[cast[1][len(cast[1])-1]] })
+			}
+			expectNoReports(t, readers)
+			continue
+		}
+		for _, n := range readers {
+			n.toldOf(1).expectTold(cast[1])
+		}
+	}
+}
+
+// All nodes have the same judge. The reader alone is sent two votes that it rejects, and alone goes without two sound ones.
+func TestAccounts_RejectedVotesHideNoLoss(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 0, func(w *world) {
+		for _, n := range w.nodes {
+			n.judge = func(v *wire.Vote) judge.Verdict {
+				if v.Data[1] == '-' {
+					return judge.Reject
+				}
+				return judge.Accept
+			}
+		}
+	})
+	reader, voter, others := w.nodes[0], w.nodes[1], w.nodes[2:]
+	reader.read(1)
+	w.run(retention)
+	lost := []string{"\x01+a", "\x01+b"}
+	for _, n := range w.nodes {
+		n.filter = mute
+	}
+	for _, data := range lost {
+		reader.hear(voter, batch(voter.sign("\x01-"+data, voter.wall())))
+		for _, n := range slices.Concat(others, []*node{voter}) {
+			n.hear(reader, batch(voter.sign(data, voter.wall())))
+		}
+	}
+	w.run(tellingTime)
+	reader.toldOf(1).expectTold(lost)
+}

@@ -52,7 +52,7 @@ func (n *Node) statusOf(r *health.Report) Status {
 		},
 		Trusted: n.trustedStatus(&r.Overlay),
 		Votes: VoteStatus{
-			Cast: r.Votes.Cast, Delivered: r.Votes.Delivered, PerSecond: r.Votes.Rate, Unread: n.ballots.feed.unread(), Shedding: r.Votes.Shedding,
+			Cast: r.Votes.Cast, Delivered: r.Votes.Delivered, PerSecond: r.Votes.Rate, Unread: n.ballots.feed.Status().Unread, Shedding: r.Votes.Shedding,
 			Groups:  r.Votes.Groups.Len(),
 			Starved: r.Votes.Starved, SecondsWithoutPeers: r.Votes.WithoutPeers.Seconds(), SecondsWithoutCensus: r.Votes.WithoutCensus.Seconds(),
 		},
@@ -91,7 +91,7 @@ func (n *Node) observe() health.Node {
 		DataDir: n.config.DataDir, Damage: n.folder.damage, RefusedEdit: n.refusedEdit, Unreached: n.unreached(), HeldBack: n.heldBack(), Presumed: n.presumed(),
 		TCP: n.connections(), TCPRefusal: n.tcpRefusal,
 		Drops: map[string]uint64{
-			"slow_vote_reader": n.ballots.feed.missedByReaders(), "vote_max_age": n.ballots.feed.tooOldForReaders(), "log_line": n.log.Dropped(),
+			"slow_vote_reader": n.ballots.feed.Status().Slow, "vote_max_age": n.ballots.feed.Status().TooOld, "log_line": n.log.Dropped(),
 		},
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/votes"
+	"github.com/larkcast/larkcast/internal/host/votefeed"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -17,7 +18,7 @@ func TestASlowVoteReaderIsToldExactlyWhatItMissedAndHarmsNoOther(t *testing.T) {
 	slow, quick := n.Votes(), n.Votes()
 	const sent = VoteBacklog + 100
 	for i := range uint64(sent) {
-		n.ballots.feed.add([]fedVote{{Vote: &wire.Vote{Data: binary.BigEndian.AppendUint64(nil, i)}}}, time.Duration(i)*time.Millisecond)
+		n.ballots.feed.Add([]votefeed.Entry{{Vote: &wire.Vote{Data: binary.BigEndian.AppendUint64(nil, i)}}}, time.Duration(i)*time.Millisecond)
 		if votes, missed, err := quick.Next(t.Context()); len(votes) != 1 || missed != 0 || err != nil {
 			t.Fatalf("the quick reader got %d votes, missed %d: %v", len(votes), missed, err)
 		} else {
@@ -38,8 +39,8 @@ func TestASlowVoteReaderIsToldExactlyWhatItMissedAndHarmsNoOther(t *testing.T) {
 		}
 	}
 	slow.Close()
-	if _, _, err := slow.Next(t.Context()); !errors.Is(err, ErrClosed) || n.ballots.feed.missedByReaders() != 100 {
-		t.Fatal(err, n.ballots.feed.missedByReaders())
+	if _, _, err := slow.Next(t.Context()); !errors.Is(err, ErrClosed) || n.ballots.feed.Status().Slow != 100 {
+		t.Fatal(err, n.ballots.feed.Status().Slow)
 	}
 }
 
@@ -48,10 +49,10 @@ func TestEveryVoteOfAReaderThatNeverReadsIsCountedAsMissedOrUnread(t *testing.T)
 	defer n.Votes().Close()
 	feed := &n.ballots.feed
 	for i := range VoteBacklog + 100 {
-		feed.add([]fedVote{{Vote: new(wire.Vote)}}, time.Duration(i)*time.Millisecond)
+		feed.Add([]votefeed.Entry{{Vote: new(wire.Vote)}}, time.Duration(i)*time.Millisecond)
 	}
-	if feed.missedByReaders() != 100 || feed.unread() != VoteBacklog {
-		t.Errorf("%d votes are counted as missed, and %d as unread", feed.missedByReaders(), feed.unread())
+	if feed.Status().Slow != 100 || feed.Status().Unread != VoteBacklog {
+		t.Errorf("%d votes are counted as missed, and %d as unread", feed.Status().Slow, feed.Status().Unread)
 	}
 }
 
@@ -60,7 +61,7 @@ func TestVotesFromBeforeTheStartTakeNoneOfAPlainReadersBacklog(t *testing.T) {
 		n := &Node{life: t.Context()}
 		reader := n.Votes()
 		for i := range VoteBacklog + beyond {
-			n.ballots.feed.add([]fedVote{{Vote: new(wire.Vote), early: true}, {Vote: new(wire.Vote)}}, time.Duration(i)*time.Millisecond)
+			n.ballots.feed.Add([]votefeed.Entry{{Vote: new(wire.Vote), Early: true}, {Vote: new(wire.Vote)}}, time.Duration(i)*time.Millisecond)
 		}
 		for got := 0; got < VoteBacklog; {
 			votes, missed, err := reader.Next(t.Context())
@@ -76,11 +77,11 @@ func TestVotesReachTheApplicationWithNoAllocationForEach(t *testing.T) {
 	const batch, runs = 100, 200
 	n := &Node{life: t.Context(), config: Config{ValidateVote: func(Vote) bool { return true }}}
 	borrower, judge := n.Votes(), n.judgeVotes()
-	fed := slices.Repeat([]fedVote{{Vote: &wire.Vote{Data: make([]byte, 128)}}}, batch)
+	fed := slices.Repeat([]votefeed.Entry{{Vote: &wire.Vote{Data: make([]byte, 128)}}}, batch)
 	var now time.Duration
 	feed := func() {
 		now += time.Second
-		n.ballots.feed.add(fed, now)
+		n.ballots.feed.Add(fed, now)
 	}
 	reading := func(read func(context.Context) ([]Vote, uint64, error)) func() {
 		return func() {
@@ -119,10 +120,10 @@ func TestTheVotesOfNextAndOfTheJudgeStayTheApplicationsOwn(t *testing.T) {
 	for i := range 200 {
 		vote := &wire.Vote{Data: []byte{byte(i)}}
 		judge([]*wire.Vote{vote})
-		n.ballots.feed.add([]fedVote{{Vote: vote}, {Vote: vote}}, 0)
+		n.ballots.feed.Add([]votefeed.Entry{{Vote: vote}, {Vote: vote}}, 0)
 		votes, _, _ := stream.Next(t.Context())
 		kept = append(kept, votes...)
-		n.ballots.feed.add([]fedVote{{Vote: &wire.Vote{Data: []byte("lent")}}}, 0)
+		n.ballots.feed.Add([]votefeed.Entry{{Vote: &wire.Vote{Data: []byte("lent")}}}, 0)
 		_, _, _ = stream.Borrow(t.Context())
 		vote.Data[0] = 0xff
 	}
@@ -139,8 +140,8 @@ func TestTheVotesOfNextAndOfTheJudgeStayTheApplicationsOwn(t *testing.T) {
 func TestVotesThatTheNodeLacksAreMissedByTheStreamsThatWouldCarryThem(t *testing.T) {
 	n := &Node{life: t.Context()}
 	streams := map[*VoteStream]uint64{n.Votes(): 3, n.VotesInWindow(): 7}
-	n.ballots.feed.miss(votes.Loss{Kind: votes.Lost, Votes: 3})
-	n.ballots.feed.miss(votes.Loss{Kind: votes.Lost, Votes: 4, Early: true})
+	n.ballots.feed.Miss(votes.Loss{Kind: votes.Lost, Votes: 3})
+	n.ballots.feed.Miss(votes.Loss{Kind: votes.Lost, Votes: 4, Early: true})
 	for s, want := range streams {
 		if _, missed, err := s.Next(t.Context()); missed != want || err != nil {
 			t.Errorf("missed %d, want %d: %v", missed, want, err)

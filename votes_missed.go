@@ -1,11 +1,9 @@
 package larkcast
 
 import (
-	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/votes"
-	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/host/votefeed"
 )
 
 // MissedVotes reports votes that a [VoteStream] goes without. The times of reports can overlap, and their counts add up.
@@ -27,7 +25,8 @@ type MissedCause string
 const (
 	// MissedSlowReader means that the reader fell more than [VoteBacklog] and [VoteWindow] behind. The count is exact.
 	MissedSlowReader MissedCause = "slow_reader"
-	// MissedMaxAge means that the votes were older than [VoteOptions.MaxAge]. The count is exact.
+	// MissedMaxAge means that the votes were older than [VoteOptions.MaxAge], or over 20 s old when the stream asked for
+	// their window. The count is exact.
 	MissedMaxAge MissedCause = "max_age"
 	// MissedDeferred means that the node's judge gave no verdict in time. The count is exact.
 	MissedDeferred MissedCause = "deferred"
@@ -38,51 +37,11 @@ const (
 	MissedUnknown MissedCause = "unknown"
 )
 
-var missedCauses = [...]MissedCause{votes.Deferred: MissedDeferred, votes.Lost: MissedLost, votes.Unknown: MissedUnknown}
-
-func missedOf(loss votes.Loss) MissedVotes {
-	return MissedVotes{
-		Count: uint64(loss.Votes), Exact: loss.Kind == votes.Deferred, Cause: missedCauses[loss.Kind], From: voteTime(loss.From), To: voteTime(loss.To),
-	}
+var missedCauses = [...]MissedCause{
+	votefeed.SlowReader: MissedSlowReader, votefeed.TooOld: MissedMaxAge, votefeed.Deferred: MissedDeferred,
+	votefeed.Lost: MissedLost, votefeed.Unknown: MissedUnknown,
 }
 
-// add counts one more vote.
-func (m *MissedVotes) add(vote *wire.Vote) {
-	at := voteTime(vote.Time)
-	if m.Count == 0 {
-		m.From, m.To = at, at
-	}
-	m.merge(MissedVotes{Count: 1, From: at, To: at})
-}
-
-func (m *MissedVotes) merge(other MissedVotes) {
-	m.Count += other.Count
-	if other.From.Before(m.From) {
-		m.From = other.From
-	}
-	if other.To.After(m.To) {
-		m.To = other.To
-	}
-}
-
-// maxMissedApart is how many reports a stream that is not read keeps apart. Further ones widen the latest of their cause.
-const maxMissedApart = 16
-
-// missedList is the reports that wait for a reader.
-type missedList []MissedVotes
-
-// add joins a report to the latest of its cause, unless they are estimates with a time between them in which nothing was missed.
-func (l *missedList) add(m MissedVotes) {
-	for i, old := range slices.Backward(*l) {
-		if old.Cause != m.Cause {
-			continue
-		}
-		apart := m.From.Sub(old.To) > time.Microsecond || old.From.Sub(m.To) > time.Microsecond
-		if m.Exact || !apart || len(*l) >= maxMissedApart {
-			(*l)[i].merge(m)
-			return
-		}
-		break
-	}
-	*l = append(*l, m)
+func missedOf(m votefeed.Missed) MissedVotes {
+	return MissedVotes{Count: m.Count, Exact: m.Exact(), Cause: missedCauses[m.Cause], From: voteTime(m.From), To: voteTime(m.To)}
 }

@@ -2,17 +2,19 @@ package larkcast
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/votes"
+	"github.com/larkcast/larkcast/internal/host/votefeed"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-func signedAt(at time.Time) fedVote { return fedVote{Vote: &wire.Vote{Time: uint64(at.UnixMicro())}} }
+func signedAt(at time.Time) votefeed.Entry {
+	return votefeed.Entry{Vote: &wire.Vote{Time: uint64(at.UnixMicro())}}
+}
 
 func readOnce(t *testing.T, s *VoteStream) (events VoteEvents) {
 	t.Helper()
@@ -28,7 +30,7 @@ func TestAVoteIsLateOrTooOldByItsAgeWhenItIsRead(t *testing.T) {
 		prompt, slow, strict := n.Votes(), n.Votes(), n.OpenVotes(VoteOptions{MaxAge: 3 * time.Second})
 		times := []time.Time{now.Add(-2 * time.Second), now.Add(-19 * time.Second), now.Add(-4 * time.Second), now}
 		for _, at := range times {
-			n.ballots.feed.add([]fedVote{signedAt(at)}, 0)
+			n.ballots.feed.Add([]votefeed.Entry{signedAt(at)}, 0)
 		}
 		expectLate := func(s *VoteStream, want ...bool) {
 			events := readOnce(t, s)
@@ -46,7 +48,7 @@ func TestAVoteIsLateOrTooOldByItsAgeWhenItIsRead(t *testing.T) {
 		expectLate(slow, false, true, true, false)
 
 		events, want := readOnce(t, strict), MissedVotes{Count: 3, Exact: true, From: times[1], To: times[0], Cause: MissedMaxAge}
-		if len(events.Votes) != 1 || !slices.Equal(events.Missed, []MissedVotes{want}) || n.ballots.feed.tooOldForReaders() != 3 {
+		if len(events.Votes) != 1 || !slices.Equal(events.Missed, []MissedVotes{want}) || n.ballots.feed.Status().TooOld != 3 {
 			t.Errorf("with a MaxAge it got %+v", events)
 		}
 	})
@@ -56,7 +58,7 @@ func TestASlowReaderIsToldTheTimeOfWhatItMissed(t *testing.T) {
 	n, began := &Node{life: t.Context()}, time.UnixMicro(1e15).UTC()
 	slow := n.Votes()
 	for i := range time.Duration(VoteBacklog + 100) {
-		n.ballots.feed.add([]fedVote{signedAt(began.Add(i * time.Millisecond))}, i*time.Millisecond)
+		n.ballots.feed.Add([]votefeed.Entry{signedAt(began.Add(i * time.Millisecond))}, i*time.Millisecond)
 	}
 	want := MissedVotes{Count: 100, Exact: true, From: began, To: began.Add(99 * time.Millisecond), Cause: MissedSlowReader}
 	if got := readOnce(t, slow).Missed; !slices.Equal(got, []MissedVotes{want}) {
@@ -64,18 +66,18 @@ func TestASlowReaderIsToldTheTimeOfWhatItMissed(t *testing.T) {
 	}
 }
 
-func TestALossWithoutACountWakesReadAndNotNext(t *testing.T) {
+func TestMissed_ALossWithoutACountIsNeverShownAsNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &Node{life: t.Context()}
 		reading, counting := n.Votes(), n.Votes()
-		n.ballots.feed.miss(votes.Loss{Kind: votes.Unknown, From: 1, To: 2})
+		n.ballots.feed.Miss(votes.Loss{Kind: votes.Unknown, From: 1, To: 2})
 		want := MissedVotes{From: voteTime(1), To: voteTime(2), Cause: MissedUnknown}
 		if got := readOnce(t, reading).Missed; !slices.Equal(got, []MissedVotes{want}) {
 			t.Errorf("got %+v", got)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if got, missed, err := counting.Next(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		if got, missed, err := counting.Next(ctx); missed != 1 || err != nil {
 			t.Errorf("Next gave %v, %d, %v", got, missed, err)
 		}
 	})
@@ -86,13 +88,13 @@ func TestReportsThatNobodyReadsStayFewAndLoseNoCountOrTime(t *testing.T) {
 	n := &Node{life: t.Context()}
 	s := n.Votes()
 	for i := range uint64(reports) {
-		n.ballots.feed.miss(votes.Loss{Kind: votes.LossKind(i % 2), Votes: 1, From: 10 * i, To: 10*i + 1})
+		n.ballots.feed.Miss(votes.Loss{Kind: votes.LossKind(i % 2), Votes: 1, From: 10 * i, To: 10*i + 1})
 	}
 	got, byExact := readOnce(t, s).Missed, map[bool]uint64{}
 	for _, m := range got {
 		byExact[m.Exact] += m.Count
 	}
-	if len(got) > maxMissedApart || byExact[true] != reports/2 || byExact[false] != reports/2 {
+	if len(got) > 16 || byExact[true] != reports/2 || byExact[false] != reports/2 {
 		t.Fatalf("got %+v", got)
 	}
 	for i := range uint64(reports) {

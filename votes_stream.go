@@ -5,8 +5,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/host/votefeed"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
+
+// One result of VoteStream.Next ends at maxVoteBytesAtOnce, which bounds a stalled reader's memory.
+const maxVoteBytesAtOnce = 32 << 10
+
+// One result of VoteStream.Read is one write of the API, and each stream keeps that memory. So for a stream that is opened
+// beside fewVoteReaders others it ends at crowdedVoteBytes, which takes four times the system calls at both ends.
+const fewVoteReaders, crowdedVoteBytes = 8, 7 << 10
 
 // VoteOptions says what a [VoteStream] carries. The zero value gives the stream of [Node.Votes].
 type VoteOptions struct {
@@ -32,22 +40,14 @@ type VoteEvents struct {
 // VoteStream delivers votes in no order, and never repeats one. It is for one goroutine.
 type VoteStream struct {
 	node   *Node
-	window bool // it also carries the votes from before it was opened and the node started
-	maxAge time.Duration
-	groups wire.Groups
-	former []formerGroups // oldest first
-	// replay is votes of the window that it had passed over when it came to read their groups.
-	replay []fedVote
-	next   uint64 // the number in the feed of the next vote to deliver
+	stream *votefeed.Stream
 	// lendable is the bytes of votes at which one result of Read or Borrow ends.
 	lendable int
 	turn     int // how many more bytes it may read before it lets others go first
-	// plainNext counts the votes before next that are not early. A stream of the window does not use it.
-	plainNext uint64
-	missed    missedList    // that it has yet to be told of
-	ready     chan struct{} // holds a token whenever the feed may have more
-	taken     []*wire.Vote  // room for one take
-	lent      VoteEvents    // what Borrow returned last
+	// taken and missed are room for one take.
+	taken  []*wire.Vote
+	missed []votefeed.Missed
+	lent   VoteEvents // what Borrow returned last
 }
 
 // Votes returns the stream of the votes that arrive from now on and were signed after the node started,
@@ -62,11 +62,14 @@ func (n *Node) VotesInWindow() *VoteStream { return n.OpenVotes(VoteOptions{Wind
 
 // OpenVotes is [Node.Votes] with options.
 func (n *Node) OpenVotes(options VoteOptions) *VoteStream {
-	s := &VoteStream{node: n, window: options.Window, groups: groupsOf(options.Groups), maxAge: options.MaxAge, lendable: maxVoteBytesAtOnce, ready: make(chan struct{}, 1)}
+	s, feed := &VoteStream{node: n, lendable: maxVoteBytesAtOnce}, &n.ballots.feed
 	if options.ReadBytes > 0 {
 		s.lendable = min(s.lendable, options.ReadBytes)
 	}
-	n.ballots.feed.join(s, time.Since(feedEpoch))
+	if feed.Status().Streams >= fewVoteReaders {
+		s.lendable = min(s.lendable, crowdedVoteBytes)
+	}
+	s.stream = feed.Open(votefeed.Options{Window: options.Window, Groups: groupsOf(options.Groups), MaxAge: options.MaxAge}, feedTime(time.Now()))
 	return s
 }
 
@@ -80,7 +83,7 @@ func groupsOf(groups []byte) wire.Groups {
 // SetGroups replaces [VoteOptions.Groups], for the votes that have yet to be read. A stream of the window also gets the last
 // [VoteWindow] of the new groups. It still repeats no vote, and is told of the losses from before the change. Any goroutine may call it.
 func (s *VoteStream) SetGroups(groups ...byte) {
-	s.node.ballots.feed.regroup(s, groupsOf(groups), time.Since(feedEpoch), time.Now())
+	s.stream.SetGroups(groupsOf(groups), feedTime(time.Now()))
 }
 
 // Read waits for votes or for reports of missed ones, and replaces the contents of events with them. It reuses
@@ -90,8 +93,8 @@ func (s *VoteStream) Read(ctx context.Context, events *VoteEvents) error {
 }
 
 // Next waits for votes, and returns some that have arrived, which belong to the caller. missed is the sum of the counts
-// that [VoteStream.Read] would report. Only Read says which time they cover and whether they are exact, and tells of losses
-// that nobody has a count of.
+// that [VoteStream.Read] would report, with one for each loss of unknown size. So it is zero only if nothing is reported.
+// Only Read says which time the counts cover, and whether they are exact.
 func (s *VoteStream) Next(ctx context.Context) (votes []Vote, missed uint64, err error) {
 	return s.readCounted(ctx, new(VoteEvents), maxVoteBytesAtOnce)
 }
@@ -102,18 +105,15 @@ func (s *VoteStream) Borrow(ctx context.Context) (votes []Vote, missed uint64, e
 	return s.readCounted(ctx, &s.lent, s.lendable)
 }
 
-// readCounted reads until it has votes, or a count of missed ones.
+// readCounted is read with the reports summed up.
 func (s *VoteStream) readCounted(ctx context.Context, events *VoteEvents, maxBytes int) (votes []Vote, missed uint64, err error) {
-	for len(votes) == 0 && missed == 0 {
-		if err := s.read(ctx, events, maxBytes); err != nil {
-			return nil, 0, err
-		}
-		votes = events.Votes
-		for _, m := range events.Missed {
-			missed += m.Count
-		}
+	if err := s.read(ctx, events, maxBytes); err != nil {
+		return nil, 0, err
 	}
-	return votes, missed, nil
+	for _, m := range events.Missed {
+		missed += max(m.Count, 1)
+	}
+	return events.Votes, missed, nil
 }
 
 func (s *VoteStream) read(ctx context.Context, events *VoteEvents, maxBytes int) (err error) {
@@ -129,14 +129,16 @@ func (s *VoteStream) read(ctx context.Context, events *VoteEvents, maxBytes int)
 			s.turn = voteBytesInTurn
 		}
 		now := time.Now()
-		s.taken, events.Missed, err = s.node.ballots.feed.take(s, s.taken[:0], events.Missed, maxBytes, now)
-		if len(s.taken)+len(events.Missed) > 0 || err != nil {
+		if s.taken, s.missed, err = s.stream.Take(s.taken[:0], s.missed[:0], maxBytes, feedTime(now)); err != nil {
+			return errorOf(ErrClosed, "%v", err)
+		}
+		if len(s.taken)+len(s.missed) > 0 {
 			s.copyTaken(events, now)
-			return err
+			return nil
 		}
 		s.turn = 0
 		select {
-		case <-s.ready:
+		case <-s.stream.Ready():
 		case <-ctx.Done():
 		case <-s.node.life.Done():
 		}
@@ -158,9 +160,10 @@ func (s *VoteStream) copyTaken(events *VoteEvents, now time.Time) {
 		events.Votes = append(events.Votes, vote)
 	}
 	clear(s.taken)
+	for _, m := range s.missed {
+		events.Missed = append(events.Missed, missedOf(m))
+	}
 }
 
 // Close ends the stream, after which reading it returns [ErrClosed]. Any goroutine may call it.
-func (s *VoteStream) Close() { s.node.ballots.feed.leave(s) }
-
-func (s *VoteStream) wake() { signal(s.ready) }
+func (s *VoteStream) Close() { s.stream.Close() }

@@ -55,6 +55,26 @@ func TestPausedVoter_VotesSpreadOrAreReported(t *testing.T) {
 	}
 }
 
+// A stream that changes between all groups and some is a reader of both kinds.
+func TestDeferred_AVoteIsReportedOnce(t *testing.T) {
+	t.Parallel()
+	verdict := judge.NotYet
+	w := newWorld(t, 4, 0, judgedBy(&verdict))
+	n := w.nodes[1]
+	n.do(func() { n.Read(true, wire.GroupsOf(0)) })
+	cast := w.vote(w.nodes[2:], 10, time.Second)
+	w.run(tellingTime)
+	exact := 0
+	for _, loss := range n.reports {
+		if told, concerns := loss.For(true, wire.GroupsOf(0)); concerns && told.Kind == Deferred {
+			exact += told.Votes
+		}
+	}
+	if exact != len(cast) {
+		t.Errorf("%d votes were deferred, and the exact counts add up to %d", len(cast), exact)
+	}
+}
+
 func TestAccounts_ChangingGroupsHidesNoLoss(t *testing.T) {
 	t.Parallel()
 	w, narrow, _ := narrowWorld(t)

@@ -44,9 +44,9 @@ func TestAStreamThatChangesItsGroupsGetsTheirWindowAndRepeatsNothing(t *testing.
 	}
 }
 
-// The feed holds a backlog of all groups, and the stream one of its own.
+// The votes of other groups take none of its backlog.
 func TestASlowReaderOfAGroupIsToldExactlyWhatItMissedOfThatGroup(t *testing.T) {
-	for sent, want := range map[int]uint64{4 * VoteBacklog: 0, 5*VoteBacklog + 100: 25} {
+	for sent, want := range map[int]uint64{4 * VoteBacklog: 0, 4*VoteBacklog + 100: 25} {
 		n := &Node{life: t.Context()}
 		s := n.OpenVotes(VoteOptions{Groups: []byte{3}})
 		for i := range sent {

@@ -153,6 +153,8 @@ func diagnose(s, earlier *Report, why chain.Reason) (notes []Note) {
 	note(stale > max(fewVotes, s.Votes.Delivered-earlier.Votes.Delivered) && earlier.UptimeSeconds > 0, "clock",
 		"Most votes carry a time far from this machine's clock, and are dropped. Set the clock, as with NTP.")
 	note(s.Votes.Shedding, "votes_shed", "The network is offered more votes than it carries, so the loudest keys' are refused or shed.")
+	note(s.Votes.NoHolder, "no_vote_holder",
+		"No peer in reach takes every vote, or has the room to. So this node refuses casts, and misses votes. Let it reach the fastest nodes, or a trusted one.")
 	missed := dropped("vote_never_came")
 	missed -= min(missed, s.Events["votes_regained"]-earlier.Events["votes_regained"])
 	note(missed > max(fewVotes, (s.Votes.Delivered-earlier.Votes.Delivered)/100), "votes_missed",

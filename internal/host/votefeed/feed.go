@@ -41,6 +41,8 @@ type Feed struct {
 	plainFirst, plainEnd uint64
 	// extra is what the large ones among those take of the backlog, beyond one place each.
 	extra uint64
+	// weights is what they take of it, by group.
+	weights [wire.GroupCount]int
 	// Of all streams, slow counts the votes that they were too slow for, and tooOld those that they left out for their age.
 	slow, tooOld uint64
 }
@@ -51,8 +53,9 @@ type Entry struct {
 	// Early says that it was signed before the node started, or began to take its group.
 	Early bool
 
-	extra uint8 // its weight less one, since the vote itself is out of the cache when it is evicted
-	at    time.Duration
+	// extra is its weight less one. It and the group are kept here, since the vote is out of the cache when it is evicted.
+	extra, group uint8
+	at           time.Duration
 }
 
 // Add takes votes that have just come.
@@ -63,11 +66,14 @@ func (f *Feed) Add(fresh []Entry, now time.Duration) {
 		if f.end-f.first == uint64(len(f.ring)) {
 			f.grow()
 		}
-		e.at, e.extra = now, uint8(e.Weight()-1)
+		if e.at, e.extra = now, uint8(e.Weight()-1); len(e.Data) > 0 {
+			e.group = e.Data[0]
+		}
 		*f.entry(f.end) = e
 		f.end++
 		if !e.Early {
 			f.plainEnd, f.extra = f.plainEnd+1, f.extra+uint64(e.extra)
+			f.weights[e.group] += 1 + int(e.extra)
 		}
 	}
 	slowest := f.end
@@ -84,6 +90,7 @@ func (f *Feed) Add(fresh []Entry, now time.Duration) {
 	for f.first < f.end && now-f.entry(f.first).at > votes.Window && (f.first < slowest || f.plainEnd-f.plainFirst+f.extra > Backlog) {
 		if e := f.entry(f.first); !e.Early {
 			f.plainFirst, f.extra = f.plainFirst+1, f.extra-uint64(e.extra)
+			f.weights[e.group] -= 1 + int(e.extra)
 		}
 		if f.first >= slowest { // the others have been read, and are long out of the processor's cache
 			evicted.add(f.entry(f.first).Vote)
@@ -91,6 +98,9 @@ func (f *Feed) Add(fresh []Entry, now time.Duration) {
 		}
 		*f.entry(f.first) = Entry{}
 		f.first++
+	}
+	for _, s := range choosy {
+		f.trim(s)
 	}
 	for s := range f.streams {
 		f.skipEvicted(s, evicted)
@@ -114,12 +124,22 @@ func (f *Feed) setAside(choosy []*Stream) {
 			copied.Data = slices.Clone(e.Data)
 		}
 		s.aside.push(numbered{Vote: copied, number: f.first})
-		missed := Missed{Cause: SlowReader}
-		for s.aside.weight > Backlog {
-			missed.add(s.aside.pop().Vote)
-		}
-		f.slow += s.account.add(missed)
 	}
+}
+
+// trim drops the oldest votes that a stream keeps beyond its backlog, if it has yet to read all that the feed holds.
+func (f *Feed) trim(s *Stream) {
+	if s.next != f.first {
+		return
+	}
+	room, missed := Backlog, Missed{Cause: SlowReader}
+	for group := range s.groups.All() {
+		room -= f.weights[group]
+	}
+	for s.aside.weight > max(room, 0) {
+		missed.add(s.aside.pop().Vote)
+	}
+	f.slow += s.account.add(missed)
 }
 
 // skipEvicted moves a stream past the votes that are gone. They are counted now, since it may never read again.

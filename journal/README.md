@@ -110,6 +110,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [votes-reports](votes-reports.md) | what a stream is told: `late`, exact counts, estimates, and times that nobody has a count of |
 | [votes-forwarded-counts](votes-forwarded-counts.md) | a voter's count that passes through nodes which have restarted since |
 | [votes-groups](votes-groups.md) | sending each node only what it reads, accounts of its losses, and what a reader of all still pays |
+| [votes-bridges](votes-bridges.md) | members that reach no holder of all votes, and how few peers serve them |
 | [votes-large](votes-large.md) | votes of up to 32 KiB are joined at each hop; votes lost in a jam; why a storm that all read is beyond slow machines |
 | [votes-groups-review](votes-groups-review.md) | a second model's trial of groups on real nodes, losses on full uplinks, and two false reports |
 | [votes-sought](votes-sought.md) | fetching votes for as long as peers keep them, and fingerprints for clocks that are set back |

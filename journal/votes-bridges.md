@@ -22,4 +22,4 @@ Bridges announce themselves, so a neighbourhood can keep them to four without a 
 
 A holder's death looks like a rift to whoever notices it first. So the narrow node must have heard its anchor in the last 1.5 s, and otherwise pings it.
 
-Two sets of holders whose common peers all lack the room stay apart, as in a partition. Their casts still cross, through first hops, only when a narrow peer is drawn as one.
+Two sets of holders whose common peers all lack the room stay apart, as in a partition.

@@ -698,6 +698,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [The checker blamed a voter for refusing casts while all its peers had wrong clocks](all-peers-have-wrong-clocks.md)
 - [The example chain could stop with one validator dead and one behind](bft-deadlock.md)
 - [A brief outage held a voter's blocks back for as long as it voted](brief-outage-throttles-a-voters-blocks.md)
+- [Changing groups hid a loss from a lasting stream](changing-groups-hide-a-loss.md)
 - [After clocks stepped, readers were told of missed votes that they had had](clock-steps-count-votes-as-missed.md)
 - [No votes arrived while all clocks passed through the same time again](clocks-set-back-lose-votes.md)
 - [A vote was cast after its client had closed the request](closed-vote-still-cast.md)
@@ -708,6 +709,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Votes that a stream never carries took up its backlog](early-votes-fill-backlog.md)
 - [A loud voter loses votes when its uplink falls to a twentieth](fall-to-a-twentieth.md)
 - [A restarted voter's first votes are lost after clocks are set back (open)](first-votes-in-a-spent-lap.md)
+- [A reader of one group was slow for other groups' votes](group-reader-is-slow-for-others-votes.md)
 - [One vote that came late is reported as lost, again and again, by every node](hearsay-counts-a-lost-vote-for-ever.md)
 - [Large vote extensions halted a chain](large-extensions-halt-the-chain.md)
 - [5,000 votes of 1 KB a second do not reach a node on 50 Mbit/s (open: they do not fit)](large-votes-on-fifty-mbit.md)
@@ -715,23 +717,30 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [The votes of a voter that was listed late were counted twice](late-listed-voter-counted-twice.md)
 - [One lying peer raises every node's count of missed votes](liar-raises-missed-counts.md)
 - [A key that copied a voter's first 12 bytes silenced it](lookalike-key-silences-a-validator.md)
+- [A change of groups hid a loss, or doubled its count](loss-falls-between-census-and-accounts.md)
 - [No rule held lost votes to their counters](lost-votes-unchecked.md)
 - [One voter kept the judge from all the others](loud-voter-fills-the-judges-queue.md)
+- [A member that reached no holder lost all votes in silence](member-reaches-no-holder.md)
+- [`VoteStream.Next` showed a loss of unknown size as none](next-shows-a-loss-as-none.md)
 - [A node that had been cut off delivered votes that were up to 20 s old](old-votes-after-a-partition.md)
 - [A voter counted its own votes as vote_never_came](own-votes-never-came.md)
 - [After a partition, neither side counted the other's votes](partition-votes-uncounted.md)
 - [A passed vote that came before its height was lost](passed-vote-outruns-its-height.md)
 - [A paused node counted nine times the votes that it lacked](paused-node-counts-copies.md)
+- [A paused voter's last votes were lost in silence](paused-voter-loses-votes-untold.md)
 - [Restarted nodes never got some votes of their window](quick-restarts.md)
 - [A voter refused casts for seconds after its downlink had recovered](recovered-downlink-unmeasured.md)
+- [A stream that took up a group again lacked its window](regrouped-stream-loses-its-window.md)
+- [Rejected votes hid lost ones from a reader of groups](rejected-votes-hide-lost-ones.md)
 - [A node that restarted in a storm missed votes of its window, and did not count them](restart-in-a-storm.md)
 - [A reader was not told of the votes that its node had lost](restart-on-a-full-link-loses-votes.md)
+- [Restarted holders hid a loss from readers of groups](restarted-holders-hide-a-loss-from-groups.md)
 - [The Rust client lost votes in silence across a restart](rust-votes-break-is-dated-late.md)
 - [The Rust client repeated votes for a slow reader](rust-votes-repeat-after-a-restart.md)
-- [A restarted node lacked a vote when a short run ended](vote-came-after-the-run.md)
 - [A sentry whose judge was down swallowed its validator's votes](sentry-judge-down-swallows-votes.md)
 - [Votes that were shed in a flood were in no counter of their voter](shed-votes-uncounted.md)
 - [One slow node made healthy voters lose votes for everybody](slow-bystander.md)
+- [Lost packets or a dead holder made a slow reader take all groups](slow-reader-takes-all-groups.md)
 - [A node that started without its network did not count all of its first window](slow-start-loses-votes-uncounted.md)
 - [A slow bystander was a witness against a healthy carrier](slow-witness.md)
 - [After peers restart and all clocks step back, lost votes are undercounted](step-back-hides-lost-votes.md)
@@ -743,6 +752,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A voter that no peer would hear accepted casts for ever](unheard-voter-accepts.md)
 - [An unlisted voter's votes were fetched again at every poll](unlisted-votes-fetched-again.md)
 - [vote_not_spread counted votes that every node had](unspread-counts-too-many.md)
+- [A restarted node lacked a vote when a short run ended](vote-came-after-the-run.md)
 - [The checker took a vote for older than the time that it carried](vote-cast-microseconds-before-a-start.md)
 - [Votes cast in rounds were lost at a downlink that had room](vote-rounds.md)
 - [A vote that waited while its node stopped got 500](vote-stop-500.md)
@@ -751,6 +761,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Votes that died with their voter were in no counter](votes-die-with-voter.md)
 - [Votes that passed while a node was paused or cut off were in no counter](votes-missed-while-away.md)
 - [Votes that a node and its only peer both missed are not counted at that node](votes-missed-with-only-peer-uncounted.md)
+- [A replayed window held votes over 20 s old](window-replays-votes-over-20-s-old.md)
 - [A node with a wrong clock dropped every vote, and told no reader](wrong-clock-drops-votes-silently.md)
 
 ## Head starts and streamed publishes

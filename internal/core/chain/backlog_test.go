@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 // claimMore has a holder claim a producer's blocks up to top, and list further headers, whose bodies it lacks, with its own.
@@ -141,4 +142,27 @@ func TestAPeerThatIgnoresTheListsSentAheadHoldsUpNoBlock(t *testing.T) {
 	}
 	oneListARoundTrip := time.Duration(len(headers)/48+4) * 2 * oneWay
 	w.until(oneListARoundTrip+time.Second/2, "it has them all", func() bool { return n.holds(headers...) })
+}
+
+// The node itself may have given a receipt, on a disk that it no longer has.
+func TestAStartSparesNoBacklogThatItMayHaveConfirmedItself(t *testing.T) {
+	t.Parallel()
+	for _, listed := range []bool{true, false} {
+		w := newWorld(t, 7, 8)
+		holder, n := w.nodes[5], w.nodes[6]
+		w.spread(w.nodes[0].publish(100))
+		var disk *memfs.FS
+		producer := 7
+		if w.network.Confirmations = 2; listed {
+			disk, producer = memfs.New(), holder.index
+			w.trust(holder, n)
+		}
+		n.kill()
+		headers := w.hoard(holder, n, producer, 20, 200_000)
+		holder.up = 100_000
+		holder.claimMore(headers[0].Producer, 2000, w.largestBlocks(producer, 21))
+		if took := n.timeToReady(disk); !n.holds(headers...) {
+			t.Errorf("listed %v: it was ready after %v without the blocks", listed, took)
+		}
+	}
 }

@@ -47,7 +47,8 @@ func (f *Fetcher) tend(now env.Time) {
 		case t.kind == live && !t.Live(now) && (!t.arriving(now) || f.exhausted(t, now)):
 			f.demote(t)
 		case (t.kind == old || t.Offered()) && f.exhausted(t, now):
-			f.fail(t, slices.ContainsFunc(t.holders, func(p *peer.Peer) bool { return now-p.Heard < inTouch }))
+			heard := slices.ContainsFunc(t.holders, func(p *peer.Peer) bool { return now-p.Heard < inTouch })
+			f.fail(t, heard && !f.NeighbourLag.Starved()) // otherwise the fault may be this node's
 		}
 	}
 }

@@ -105,10 +105,10 @@ func (pu *Pursuer) ReviewRelayed() {
 	}
 }
 
-// HasOpenClaimOn reports whether a row's peer may have blocks of a producer that the node has yet to save.
-func (pu *Pursuer) HasOpenClaimOn(l *log.Log, r *peers.Row) bool {
+// MayHaveMore reports whether a row's peer may have blocks of a producer that the node has yet to save.
+func (pu *Pursuer) MayHaveMore(l *log.Log, r *peers.Row) bool {
 	if cl := pu.heads.ClaimOf(l, r); cl != nil {
-		return cl.Open
+		return cl.OffersMore(l)
 	}
 	return slices.ContainsFunc(pu.relayed, func(w *Relayed) bool {
 		return r == &w.Row && slices.ContainsFunc(w.Named, func(n Named) bool { return n.Log == l })

@@ -15,9 +15,8 @@ const (
 	// census is how many contacts a ready node asks each second while it may be about to fall behind. Fewer leave
 	// a narrow majority to the luck of the draw, and to answers that are seconds old.
 	census = 64
-	// From a scheduling delay of slowPolls on, a census may end after LateAfter. Each header then counts as starvedTurns lags older,
+	// On a starved node a census may end after LateAfter. Each header then counts as starvedTurns lags older,
 	// for the time that it waited to be read and that the next review will.
-	slowPolls    = 100 * time.Millisecond
 	starvedTurns = 3
 	// activeFor is how long a producer counts as active after its last block.
 	activeFor = 10 * time.Minute
@@ -52,10 +51,16 @@ func (tr *Tracker) oneOfSeveral(producer ident.Key) bool {
 // whose answers are late still count, and so do blocks whose headers are yet to be listed. Otherwise one lost
 // datagram could make the node ready for a moment.
 func (tr *Tracker) keepsUp() bool {
-	now := tr.node.Now()
-	all, _ := tr.pursuer.Lags(quorum.OverHalf, (*peers.Row).HasSay, tr.pursuer.MayBeOverdue)
-	current, _ := tr.pursuer.Lags(quorum.OverHalf, func(r *peers.Row) bool { return r.Answers(now) }, tr.pursuer.MayBeOverdue)
+	all, current := tr.possibleLags()
 	return !tr.disabling(all) && !tr.disabling(current)
+}
+
+// possibleLags returns the lags that may exist by all peers' last answers, and by the current ones.
+func (tr *Tracker) possibleLags() (all, current []Lag) {
+	now := tr.node.Now()
+	all, _ = tr.pursuer.Lags(quorum.OverHalf, (*peers.Row).HasSay, tr.pursuer.MayBeOverdue)
+	current, _ = tr.pursuer.Lags(quorum.OverHalf, func(r *peers.Row) bool { return r.Answers(now) }, tr.pursuer.MayBeOverdue)
+	return all, current
 }
 
 // provenBehind reports whether the current answers show that the node is behind. The operator's word does not change that.
@@ -147,24 +152,30 @@ func (tr *Tracker) lagsByAge(age time.Duration) (found []Lag) {
 	return found
 }
 
-// starves reports whether the node or most of its peers are too short of CPU for polls to end in time, and it awaits blocks so old
-// that most may have held those for long. It goes by the age alone then, which errs towards being unready.
-func (tr *Tracker) starves() bool {
-	late := tr.node.NeighbourLag.SchedDelay()
-	if late < slowPolls {
-		return false
+// starvedLags returns the producers of which a starved node awaits blocks so old that most peers may have held those for long.
+// It goes by the age alone, which errs towards being unready.
+func (tr *Tracker) starvedLags() []Lag {
+	if !tr.node.NeighbourLag.Starved() {
+		return nil
 	}
-	found := tr.lagsByAge(log.SettleTime - starvedTurns*late)
+	return tr.lagsByAge(log.SettleTime - starvedTurns*tr.node.NeighbourLag.SchedDelay())
+}
+
+// starves reports whether those keep the node from being ready.
+func (tr *Tracker) starves() bool {
+	found := tr.starvedLags()
 	// With the longest lag it may not even have read of other producers' blocks, so one is enough.
-	unread := late >= env.MaxLag && slices.ContainsFunc(found, func(f Lag) bool { return !f.Greedy })
+	unread := tr.node.NeighbourLag.SchedDelay() >= env.MaxLag && slices.ContainsFunc(found, func(f Lag) bool { return !f.Greedy })
 	return unread || tr.disabling(found)
 }
 
-// hearsLate reports whether answers wait for longer than SettleTime allows for, and the node awaits blocks so old that most may have held
-// those for long. Their ages have waited as long. Like starves, it errs towards being unready.
-func (tr *Tracker) hearsLate() bool {
+// lateHeardLags is starvedLags for a node whose answers wait on the way for longer than SettleTime allows for. The blocks' ages have waited as long.
+func (tr *Tracker) lateHeardLags() []Lag {
 	delay := tr.heads.Delay()
-	return delay > log.TickEvery/2 && tr.disabling(tr.lagsByAge(log.SettleTime+log.PollTime-delay))
+	if delay <= log.TickEvery/2 {
+		return nil
+	}
+	return tr.lagsByAge(log.SettleTime + log.PollTime - delay)
 }
 
 // reviewSuspicion reports whether the node suspects that it is behind. answered says that it has a current answer.
@@ -200,7 +211,7 @@ func (tr *Tracker) reviewLapse() {
 		event = log.DiskFailed
 	case tr.lapsed() && (!current || !tr.keepsUp()):
 		event, tr.trailed = log.FellBehind, now
-	case tr.lapsed() && tr.narrowlyClear(), tr.starves(), tr.hearsLate():
+	case tr.lapsed() && tr.narrowlyClear(), tr.starves(), tr.disabling(tr.lateHeardLags()), tr.awaitsOverdue():
 		event = log.FellBehind
 	case suspected && now-tr.suspected >= log.PollTime && tr.provenBehind():
 		event = log.FellBehind
@@ -212,6 +223,7 @@ func (tr *Tracker) reviewLapse() {
 	if next, _ := tr.phase().Next(event); next != log.Ready {
 		tr.noteUnready(reasonFor(next))
 	} else if tr.lapsed() {
+		tr.overdue = nil
 		tr.node.Env.Log.Info("the node is ready again")
 	}
 	tr.sync.Advance(event)

@@ -101,9 +101,10 @@ func (tr *Tracker) expectNamed(first *peers.Row, now env.Time) {
 // givesUpOn reports whether a peer has been called in vain for ServiceWindow: since its session ended, or since the quorum
 // formed. What it has named cannot come from it, however long other blocks keep coming. It is waited for again if it returns.
 func (tr *Tracker) givesUpOn(r *peers.Row, now env.Time) bool {
-	recalledInVain := tr.start.recalled[r] && now-r.GaveUp >= log.ServiceWindow
+	window := time.Duration(float64(log.ServiceWindow) * tr.slowness())
+	recalledInVain := tr.start.recalled[r] && now-r.GaveUp >= window
 	unheardSince := max(r.Began, r.Peer.Heard, tr.sync.Reached(log.Waiting))
-	return recalledInVain || r.FoundSilent() && now-unheardSince >= log.ServiceWindow
+	return recalledInVain || r.FoundSilent() && now-unheardSince >= window
 }
 
 // awaits reports whether a block may have been published before the start. Peers' ages can be too low, and a

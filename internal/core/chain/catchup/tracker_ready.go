@@ -56,7 +56,7 @@ func (tr *Tracker) Why() Reason {
 		return NoQuorum
 	case slices.ContainsFunc(tr.heads.Claimed(), func(l *log.Log) bool { return tr.wants.Owes(l, 0, log.MaxSeq) }) && !s.watchdog.Stalled(tr.node.Now()):
 		return Behind
-	case tr.wants.DefersOwed():
+	case tr.wants.DefersOwed(), tr.overdue.holding:
 		return Behind
 	case tr.phase() < log.Waiting && tr.startCause() != CutOff && s.watchdog.Stalled(tr.node.Now()):
 		return NoQuorum // those that have answered do not serve what they name
@@ -165,7 +165,7 @@ func (tr *Tracker) ForceReady(succeeded func()) {
 		tr.reviewStart()
 	} else if tr.phase() == log.Behind && !tr.provenBehind() {
 		tr.sync.Advance(log.KeptUp)
-		tr.suspected = env.Never
+		tr.suspected, tr.overdue = env.Never, nil
 	}
 	tr.settleForce()
 }

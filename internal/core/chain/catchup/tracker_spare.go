@@ -71,8 +71,9 @@ func (tr *Tracker) mayBeConfirmed(l *log.Log) bool {
 		replicas[r.Peer.Key] = !r.Ready
 	}
 	for _, cl := range tr.heads.Claims(l) {
-		replicas[cl.Row.Peer.Key] = replicas[cl.Row.Peer.Key] || cl.Open
+		replicas[cl.Row.Peer.Key] = replicas[cl.Row.Peer.Key] || cl.OffersMore(l)
 	}
+	replicas[tr.node.Self] = true // its disk may be an old one
 	maps.DeleteFunc(replicas, func(key ident.Key, may bool) bool { return !may || key == l.Key })
 	return len(replicas) >= tr.node.Network.Confirmations
 }
@@ -109,3 +110,11 @@ func (tr *Tracker) missedBytes(l *log.Log) int64 {
 
 // Spared returns the producer that the last start did not wait for, or nil, and whether the cause was its deferred blocks or else its backlog.
 func (tr *Tracker) Spared() (l *log.Log, deferred bool) { return tr.spared.log, tr.spared.deferred }
+
+// sparing returns what the present initial sync spares, or else the last one.
+func (tr *Tracker) sparing() sparing {
+	if tr.start != nil {
+		return tr.start.spared
+	}
+	return tr.spared
+}

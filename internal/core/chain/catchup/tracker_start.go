@@ -26,6 +26,7 @@ const (
 //  1. The answers that count make a quorum. One counts once the node has saved all that it names.
 //  2. All the others have answered too, or AnswerWait has passed since then. See earlyWait for what counts towards that.
 //  3. Nothing that a peer has named is still being served.
+//  4. Nor is a block that has become overdue meanwhile. See overdueWait.
 //
 // Invariant: every row of the table was made after since, and none leaves it but for a newer one of its peer.
 type start struct {
@@ -87,7 +88,7 @@ func (tr *Tracker) BeginStart(cause Reason) {
 	now := tr.node.Now()
 	tr.noteUnready(cause)
 	tr.sync.Advance(log.Restarted)
-	tr.trails = false
+	tr.trails, tr.overdue = false, new(overdueWait)
 	tr.inTouch = env.Never
 	brief := cause == Paused && tr.node.Env.LastSuspend().Length < briefPause
 	tr.start = &start{
@@ -171,7 +172,7 @@ func (tr *Tracker) concludeStart() {
 		tr.sync.Advance(log.CaughtUp)
 		tr.admitLatecomers()
 		tr.reviewStart()
-	case !tr.awaitsPushes():
+	case !tr.awaitsPushes() && !tr.finishOverdue():
 		tr.endStart()
 	}
 }
@@ -309,7 +310,9 @@ func (tr *Tracker) endStart() {
 	outdated := tr.listsUnanswered() && tr.heads.Count((*peers.Row).HasSay) > 0
 	if s.forced && tr.provenBehind() || !s.forced && (outdated || !tr.keepsUp()) {
 		tr.sync.Advance(log.FellBehind)
+		tr.overdue = new(overdueWait)
 	} else {
+		tr.overdue = nil
 		tr.node.Env.Log.Info("the node is ready", "after", (tr.node.Now() - s.since).Round(time.Millisecond), "forced", s.forced)
 	}
 	tr.keys.TakePlaces(s.forced && tr.sync.Ready()) // otherwise the command may yet fail

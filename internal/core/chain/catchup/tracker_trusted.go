@@ -71,14 +71,14 @@ func (tr *Tracker) trustedHaveAnswered() bool {
 }
 
 // listedReplicas counts the listed nodes, other than a producer, that claim blocks of it which this one lacks, and those
-// that may have had them. It reports false unless every confirmation needs a listed node.
+// that may have had them. This node may have, on a disk that it has lost. It reports false unless every confirmation needs a listed node.
 func (tr *Tracker) listedReplicas(l *log.Log) (claiming, possible int, needed bool) {
 	listed := tr.node.Trust.Listed()
 	for _, key := range listed {
-		if key == l.Key || key == tr.node.Self {
+		if key == l.Key {
 			continue
 		}
-		claims := tr.heads.AnyOf(key, func(r *peers.Row) bool { return tr.pursuer.HasOpenClaimOn(l, r) })
+		claims := tr.heads.AnyOf(key, func(r *peers.Row) bool { return tr.pursuer.MayHaveMore(l, r) })
 		claiming += log.One(claims)
 		possible += log.One(claims || !tr.heads.AnyOf(key, func(r *peers.Row) bool { return r.Ready }))
 	}

@@ -13,6 +13,8 @@ const (
 	leastBlock = 8 << 10
 	// longArrival is more than a new block takes on a link that has room for others.
 	longArrival = time.Second
+	// promptExchange is what ServiceWindow allows for one request and its answer. Shorter has a node that lags wait longer for a false claim.
+	promptExchange = 250 * time.Millisecond
 )
 
 // Watchdog watches whether the blocks that something waits for are arriving. It counts all that were published
@@ -76,9 +78,13 @@ func (s *Watchdog) yield(now env.Time, bytes int) {
 	s.newer.Limit(now + longArrival)
 }
 
-// skipBusy takes the time in which the link was busy out of the window.
-func (s *Watchdog) skipBusy(now env.Time) {
-	skip := func(since env.Time) env.Time { return since + max(0, min(now, s.newer.Due())-max(s.reviewed, since)) }
+// skipBusy takes the time in which the link was busy out of the window. The rest passes slower by a factor.
+func (s *Watchdog) skipBusy(now env.Time, slower float64) {
+	skip := func(since env.Time) env.Time {
+		from := max(s.reviewed, since)
+		idle := max(0, now-max(from, s.newer.Due()))
+		return since + max(0, now-from) - time.Duration(float64(idle)/slower)
+	}
 	for ref, since := range s.own {
 		s.own[ref] = skip(since)
 	}
@@ -90,10 +96,19 @@ func (s *Watchdog) Stalled(now env.Time) bool { return now >= s.Deadline() }
 
 // watchdogs returns those that are being watched.
 func (tr *Tracker) watchdogs() []*Watchdog {
-	if s := tr.start; s != nil {
-		return []*Watchdog{&s.watchdog, &s.lateWatchdog}
+	var all []*Watchdog
+	if tr.overdue != nil {
+		all = append(all, &tr.overdue.watchdog)
 	}
-	return tr.keys.HoleWatchdogs()
+	if s := tr.start; s != nil {
+		return append(all, &s.watchdog, &s.lateWatchdog)
+	}
+	return append(all, tr.keys.HoleWatchdogs()...)
+}
+
+// slowness returns how many times longer a request and its answer take for want of CPU. That time is not the holders' fault.
+func (tr *Tracker) slowness() float64 {
+	return 1 + float64(tr.node.NeighbourLag.SchedDelay())/float64(promptExchange)
 }
 
 // ReviewWatchdogs credits what has arrived since the last review.
@@ -103,7 +118,7 @@ func (tr *Tracker) ReviewWatchdogs() {
 		return
 	}
 	for _, s := range watchdogs {
-		s.skipBusy(tr.node.Now())
+		s.skipBusy(tr.node.Now(), tr.slowness())
 	}
 	for _, w := range tr.wants.InOrder() {
 		tr.credit(watchdogs, w, w.Arrived())

@@ -42,6 +42,9 @@ func (s *Sync) Reached(p Phase) env.Time { return s.reached[p] }
 // WaitFrom moves the time from which the phase Waiting counts.
 func (s *Sync) WaitFrom(at env.Time) { s.reached[Waiting] = at }
 
+// FinishFrom moves the time from which the phase Finishing counts.
+func (s *Sync) FinishFrom(at env.Time) { s.reached[Finishing] = at }
+
 // StartID returns the number by which a sentry tells the present initial sync from the next. It is never zero.
 func (s *Sync) StartID() uint32 { return s.id }
 

@@ -66,6 +66,11 @@ func (cl *Claim) Expired() bool { return cl.Strikes >= MaxStrikes && !cl.Judging
 // Exhausted reports whether the peer's answers keep naming nothing that the node takes.
 func (cl *Claim) Exhausted() bool { return cl.Empties >= MaxEmpties && !cl.Judging }
 
+// OffersMore reports whether the peer may hold a block that the node lacks. Open covers only what it held at its first answer.
+func (cl *Claim) OffersMore(l *log.Log) bool {
+	return cl.Open || cl.Through > l.Through && !cl.Exhausted()
+}
+
 // First returns the lowest number that the peer offers this node. A new node has no use for blocks past the window,
 // but once it holds the first of a history, no later one can be that old, whatever age the peer was told.
 func (tb *Table) First(cl *Claim) uint64 {

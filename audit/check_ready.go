@@ -108,10 +108,7 @@ func (c *trialChecker) mayHaveHadQuorum(l life, by moment) bool {
 	if slices.Contains(c.Bootstrap, l.Node) {
 		seeds++
 	}
-	needed := 3
-	if c.Confirmations == 1 || c.Confirmations == 2 {
-		needed = c.Confirmations
-	}
+	needed := min(max(c.Confirmations, 1), 3)
 	known := len(l.Peers) + unlisted
 	mostRemembered := known > 0 && 2*(remembered+unlisted+1) > known+1
 	mostSeeds := answered > 0 && 2*seeds > len(c.Bootstrap)

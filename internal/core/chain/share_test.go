@@ -88,3 +88,23 @@ func TestAStartSparesAKeyThatIsStillOverItsShareAfterAPruning(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartSparesAKeyOverItsShareWhoseBlocksAreLargeBesideTheLimit(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 2)
+	wide, n := w.nodes[0], w.nodes[4]
+	n.disk.SetCapacity(13 << 20)
+	for range 5 {
+		wide.publish(2 << 20)
+	}
+	w.spread(w.nodes[1].publish(100))
+	if w.run(15 * time.Second); !n.Ready() || !n.limits(wide, chain.OverShare) || n.Arrears() > 0 {
+		t.Errorf("before the restart it has arrears of %d: %+v", n.Arrears(), n.Status())
+	}
+	n.kill()
+	missed := w.nodes[1].publish(100)
+	n.restart(nil)
+	if w.until(15*time.Second, "it is ready", n.Ready); !n.holds(missed) || len(n.Status().Spared) > 0 {
+		t.Errorf("it lacks the other key's block, or calls the wait a backlog: %+v", n.Status())
+	}
+}

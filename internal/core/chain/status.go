@@ -75,7 +75,7 @@ func (c *Chain) Status() Status {
 		s.BacklogBlocks, s.BacklogBytes = s.BacklogBlocks+blocks, s.BacklogBytes+bytes
 	}
 	missed := func(w *catchup.Want) bool { return w.Missed && w.Owed() }
-	if l, deferred := c.catchup.Tracker.Spared(); l != nil && !deferred && slices.ContainsFunc(c.catchup.Wants.Of(l), missed) {
+	if l, cause := c.catchup.Tracker.Spared(); cause == catchup.LargeBacklog && slices.ContainsFunc(c.catchup.Wants.Of(l), missed) {
 		s.Spared = []ident.Key{l.Key}
 	}
 	for _, found := range c.catchup.Pursuer.CurrentLags() {
@@ -91,7 +91,7 @@ func (c *Chain) Status() Status {
 func (c *Chain) PublishObstacles() publish.Status { return c.keys.Obstacles() }
 
 // Arrears returns how many blocks the node lacks, if most peers have long held some of them and it could save them. Else it is 0.
-// A producer's blocks do not count while the application defers one, since no link would bring them sooner.
+// A producer's blocks do not count while a limit keeps them out or the application defers one, since no link would bring them sooner.
 func (c *Chain) Arrears() (blocks uint64) {
 	lags := func(found catchup.Lag) bool { return !found.Greedy }
 	deferred := func(w *catchup.Want) bool { return w.Owed() && w.Deferred && c.node.Now()-w.Noted >= log.LateAfter }
@@ -99,7 +99,7 @@ func (c *Chain) Arrears() (blocks uint64) {
 		return 0
 	}
 	for _, l := range c.heads.Claimed() {
-		if lacked, _ := c.backlog(l); !slices.ContainsFunc(c.catchup.Wants.Of(l), deferred) {
+		if lacked, _ := c.backlog(l); c.limiter.LimitOf(l) == "" && !slices.ContainsFunc(c.catchup.Wants.Of(l), deferred) {
 			blocks += lacked
 		}
 	}

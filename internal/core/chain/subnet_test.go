@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,6 +77,52 @@ func TestANewNodeTellsAPublicNetworkByItsBootstrapList(t *testing.T) {
 			}
 			n.proxied = c.proxied
 			n.start()
+			if ready := w.clock.RunUntil(time.Minute, n.Ready); ready != c.ready {
+				t.Errorf("ready is %v", ready)
+			}
+		})
+	}
+}
+
+// Node 3 restarts beside the others that a scale-down has left. Node 0 is its bootstrap node.
+func TestOneRestartAfterAScaleDownNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		confirmations int
+		left          []int
+		subnet        byte // of node 0; the others have 1
+		ready         bool
+	}{
+		"the subnet of a bootstrap node": {3, []int{1, 2, 3, 4}, 1, true},
+		"beside a bootstrap node":        {3, []int{0, 1, 2, 3}, 2, true},
+		"a subnet that anybody may have": {3, []int{1, 2, 3, 4}, 2, false},
+		"no confirmations":               {0, []int{1, 3}, 2, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := idleWorld(t, 10, 1)
+			w.network.Confirmations = c.confirmations
+			for i, n := range w.nodes {
+				n.ip = netip.AddrFrom4([4]byte{44, 1, 1, byte(1 + i)})
+			}
+			w.nodes[0].ip = netip.AddrFrom4([4]byte{44, 1, c.subnet, 1})
+			for _, n := range w.nodes {
+				n.start()
+			}
+			w.ready(w.nodes...)
+			w.run(2 * time.Second)
+			for i, n := range w.nodes {
+				if !slices.Contains(c.left, i) {
+					n.kill()
+					for _, other := range w.nodes {
+						if other != n {
+							other.peers[i].Stopped = true
+						}
+					}
+				}
+			}
+			w.run(10 * time.Second)
+			n := w.nodes[3]
+			n.restart(nil)
 			if ready := w.clock.RunUntil(time.Minute, n.Ready); ready != c.ready {
 				t.Errorf("ready is %v", ready)
 			}

@@ -44,13 +44,10 @@ func NewRules(p *plan.Plan) *Rules { return &Rules{p, p.Bootstrap(), p.Trusted()
 
 // For returns the rule of a node with a memory.
 func (r *Rules) For(node int, memory record.Memory) Rule {
-	rule := Rule{ReadyPeers: several, Members: memory.Store}
+	rule := Rule{ReadyPeers: min(max(r.confirmations, 1), several), Members: memory.Store}
 	others := len(rule.Members)
 	if others == 0 {
 		rule.Members, others = memory.File, len(memory.File)+memory.Vacant
-	}
-	if r.confirmations == 1 || r.confirmations == 2 {
-		rule.ReadyPeers = r.confirmations
 	}
 	spec := r.plan.Nodes[node]
 	rule.Listed = slices.DeleteFunc(slices.Clone(r.listed), func(i int) bool { return i == node })

@@ -39,7 +39,7 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 			switch {
 			case cl.Row.State == peers.Dropped || s.latecomers[cl.Row] != 0 || tr.overLimit(l, cl):
 			case s.settled[cl.Row] && tr.phase() == log.Finishing:
-			case l == s.spared.log && (!s.spared.deferred || tr.onlyDeferred(l, cl)):
+			case l == s.spared.log && (s.spared.cause != DeferredBlocks || tr.onlyDeferred(l, cl)):
 			case cl.Open && !s.settled[cl.Row]:
 				s.unmet[cl.Row] = true
 				s.open += log.One(!tr.givesUpOn(cl.Row, tr.node.Now()))

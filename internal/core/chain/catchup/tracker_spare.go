@@ -22,12 +22,21 @@ const (
 
 // sparing is the one producer that an initial sync does not wait for, if log is set.
 type sparing struct {
-	log *log.Log
-	// deferred says that the application keeps deferring its blocks. Otherwise its backlog is large.
-	deferred bool
+	log   *log.Log
+	cause SpareCause
 }
 
-// toSpare picks the producer to spare, among those beside which another is active: the first with a long backlog,
+// SpareCause is why an initial sync does not wait for a producer.
+type SpareCause string
+
+// The causes, as the log gives them.
+const (
+	LargeBacklog   SpareCause = "the large backlog"
+	DeferredBlocks SpareCause = "the deferred blocks"
+	SurplusBlocks  SpareCause = "the blocks over the share"
+)
+
+// toSpare picks the producer to spare, among those beside which another is active: the first that has outgrown its share or has a long backlog,
 // or else the one whose deferred blocks keep most claims open.
 func (tr *Tracker) toSpare() (spared sparing) {
 	most := 0
@@ -35,11 +44,14 @@ func (tr *Tracker) toSpare() (spared sparing) {
 		if !tr.oneOfSeveral(l.Key) {
 			continue
 		}
+		if tr.limiter.Outgrown(l) && !tr.limiter.Greedy(l) { // any number of greedy ones are left out anyway
+			return sparing{l, SurplusBlocks}
+		}
 		if !tr.node.Signs(l.Key) && tr.longBacklog(l) && slices.ContainsFunc(tr.heads.Claims(l), func(cl *peers.Claim) bool { return !tr.overLimit(l, cl) }) {
-			return sparing{log: l}
+			return sparing{l, LargeBacklog}
 		}
 		if held := log.Count(tr.heads.Claims(l), func(cl *peers.Claim) bool { return tr.onlyDeferred(l, cl) }); held > most {
-			spared, most = sparing{log: l, deferred: true}, held
+			spared, most = sparing{l, DeferredBlocks}, held
 		}
 	}
 	return spared
@@ -92,7 +104,7 @@ func (tr *Tracker) onlyDeferred(l *log.Log, cl *peers.Claim) bool {
 // spares reports whether the initial sync does without a block for its producer's sake.
 func (tr *Tracker) spares(w *Want) bool {
 	spared := tr.start.spared
-	return w.Log == spared.log && (!spared.deferred || w.Deferred || tr.wants.Yields(w)) || tr.limiter.Greedy(w.Log)
+	return w.Log == spared.log && (spared.cause != DeferredBlocks || w.Deferred || tr.wants.Yields(w)) || tr.limiter.Greedy(w.Log)
 }
 
 // missedBytes returns the bytes that a producer's signed headers prove the node to have missed: those that it has
@@ -108,8 +120,8 @@ func (tr *Tracker) missedBytes(l *log.Log) int64 {
 	return bytes
 }
 
-// Spared returns the producer that the last start did not wait for, or nil, and whether the cause was its deferred blocks or else its backlog.
-func (tr *Tracker) Spared() (l *log.Log, deferred bool) { return tr.spared.log, tr.spared.deferred }
+// Spared returns the producer that the last start did not wait for, or nil, and why.
+func (tr *Tracker) Spared() (*log.Log, SpareCause) { return tr.spared.log, tr.spared.cause }
 
 // sparing returns what the present initial sync spares, or else the last one.
 func (tr *Tracker) sparing() sparing {

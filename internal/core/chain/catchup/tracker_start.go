@@ -302,10 +302,8 @@ func (tr *Tracker) endStart() {
 	}
 	tr.node.Table.EndCrawl()
 	tr.pursuer.DropRelayed()
-	if tr.spared = s.spared; s.spared.deferred {
-		tr.node.Env.Log.Warn("the node does not wait for the deferred blocks of one producer", "producer", s.spared.log.Key)
-	} else if s.spared.log != nil {
-		tr.node.Env.Log.Warn("the node does not wait for the large backlog of one producer", "producer", s.spared.log.Key)
+	if tr.spared = s.spared; s.spared.log != nil {
+		tr.node.Env.Log.Warn("the node does not wait for "+string(s.spared.cause)+" of one producer", "producer", s.spared.log.Key)
 	}
 	outdated := tr.listsUnanswered() && tr.heads.Count((*peers.Row).HasSay) > 0
 	if s.forced && tr.provenBehind() || !s.forced && (outdated || !tr.keepsUp()) {

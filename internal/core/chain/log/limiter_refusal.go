@@ -40,10 +40,16 @@ func (lm *Limiter) Greedy(l *Log) bool {
 	if limit == OverRate && lm.node.Sync.Starting() && lm.inBacklog(l, l.Through+1) {
 		return false // the limit does not keep that block out, so the initial sync waits for it
 	}
-	if limit == OverShare && lm.node.Sync.Starting() && lm.node.Now() < lm.rests.Of(l).growsUntil {
-		return false // its blocks may yet turn out to fit
+	return limit == OverRate && !lm.node.Signs(l.Key) || lm.Outgrown(l) && lm.usages.Of(l).roomy
+}
+
+// Outgrown reports whether another node's key is over its share of a store that is not nearly full.
+func (lm *Limiter) Outgrown(l *Log) bool {
+	if lm.LimitOf(l) != OverShare || lm.node.Signs(l.Key) {
+		return false
 	}
-	return !lm.node.Signs(l.Key) && (limit == OverRate || limit == OverShare && lm.usages.Of(l).roomy)
+	mayYetFit := lm.node.Sync.Starting() && lm.node.Now() < lm.rests.Of(l).growsUntil
+	return !mayYetFit && lm.usages.Of(l).outgrown
 }
 
 // Refusing reports whether a producer's blocks are being refused for a limit right now.
@@ -64,7 +70,7 @@ func (lm *Limiter) NoteLimited(l *Log, h *block.Header, limit Limit) {
 	use.limit, use.limitedAt = limit, lm.node.Now()
 	use.pardoned = false
 	if limit == OverShare {
-		use.roomy = lm.node.Store.Roomy(h) && !lm.node.StartAwaitsPruning()
+		use.outgrown, use.roomy = !lm.node.Store.NearlyFull() && !lm.node.StartAwaitsPruning(), lm.node.Store.Roomy(h)
 		lm.node.PruneSoon()
 	}
 }

@@ -42,7 +42,8 @@ type Usage struct {
 	limitedAt    env.Time
 	limitedSince env.Time // the first of the refusals that have followed each other within limitedFor
 	pardoned     bool     // the room has grown since the last refusal
-	roomy        bool     // the store had room for others at the last refusal for the share
+	outgrown     bool     // at the last refusal for the share, the store was not nearly full and had been pruned
+	roomy        bool     // and it had room for several such blocks
 }
 
 // Quote returns a producer's usage after a new header, what saved was charged for it, and the limit

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -176,6 +177,22 @@ func (h bootstrapHosts) mayHave(inFamily func(netip.Addr) bool) bool {
 // NoOtherBootstrap reports whether no bootstrap node but this one is configured.
 func (mem *Memory) NoOtherBootstrap() bool {
 	return !slices.ContainsFunc(mem.bootstrapHosts(), func(hosts bootstrapHosts) bool { return hosts.size() > 1 || !hosts.keys()[mem.node.Self] })
+}
+
+// includesBootstrap reports whether a bootstrap node is among some rows.
+func (mem *Memory) includesBootstrap(has func(*Row) bool) (included bool) {
+	mem.node.Table.Bootstrap(func(_ netip.AddrPort, p *peer.Peer) {
+		included = included || p != nil && mem.heads.AnyOf(p.Key, has)
+	})
+	return included
+}
+
+// hasBootstrapNear reports whether a bootstrap address is in the subnet of another address.
+func (mem *Memory) hasBootstrapNear(addr netip.AddrPort) bool {
+	near := func(listed netip.AddrPort) bool { return session.AnySubnetOf(listed) == session.AnySubnetOf(addr) }
+	return slices.ContainsFunc(mem.bootstrap, func(name BootstrapName) bool {
+		return slices.ContainsFunc(name.Own, near) || slices.ContainsFunc(name.Others, near)
+	})
 }
 
 // IsBootstrapNode reports whether one of the bootstrap addresses is this node's.

@@ -86,23 +86,20 @@ func (mem *Memory) quorum(has, mayVouch func(*Row) bool) bool {
 }
 
 // ReadyNeeded returns how many ready peers make a quorum. A network that needs fewer replicas may have no more.
-func (mem *Memory) ReadyNeeded() int {
-	if n := mem.node.Network.Confirmations; n > 0 {
-		return min(n, log.Several)
-	}
-	return log.Several
-}
+func (mem *Memory) ReadyNeeded() int { return min(max(mem.node.Network.Confirmations, 1), log.Several) }
 
 // ReadySubnets is subnets for the ready peers among some rows.
 func (mem *Memory) ReadySubnets(has func(*Row) bool) int {
 	return mem.subnets(func(r *Row) bool { return r.Ready && has(r) })
 }
 
-// subnets counts the peers of some rows that the node chose, up to several. Those of one subnet count once.
+// subnets counts the peers of some rows that the node chose, up to several. Those of one subnet count once, since keys cost nothing.
+// But a network may have shrunk to one provider. So remembered peers at public addresses count by key, beside a bootstrap node or in the subnet of one.
 // A private peer does not count, since it is ready only by its sentries' word. It is known by its key, since its row outlasts its session.
 func (mem *Memory) subnets(has func(*Row) bool) int {
 	var subnets []session.Subnet
 	public := mem.inPublicNetwork()
+	besideBootstrap := public && mem.includesBootstrap(has)
 	var keys []ident.Key // a peer that has moved may have a row for each address
 	for _, r := range mem.heads.Rows() {
 		if len(subnets) == log.Several {
@@ -111,8 +108,10 @@ func (mem *Memory) subnets(has func(*Row) bool) int {
 		if !r.Chosen || !has(r) || slices.Contains(keys, r.Peer.Key) || slices.Contains(mem.node.PrivatePeers, r.Peer.Key) {
 			continue
 		}
+		origin := mem.node.Table.Origin(r.Peer)
+		known := r.Remembered && session.ScopeOf(origin) == session.Public && (besideBootstrap || mem.hasBootstrapNear(origin))
 		// A private network may have only one subnet.
-		if subnet := session.AnySubnetOf(mem.node.Table.Origin(r.Peer)); !public || !slices.Contains(subnets, subnet) {
+		if subnet := session.AnySubnetOf(origin); !public || known || !slices.Contains(subnets, subnet) {
 			subnets = append(subnets, subnet)
 			keys = append(keys, r.Peer.Key)
 		}

@@ -54,7 +54,7 @@ func (ks *Keys) TakePlaces(forced bool) {
 		if l == nil || l.Closed() {
 			continue
 		}
-		if spared, deferred := ks.tracker.Spared(); spared == l && deferred && !forced {
+		if spared, cause := ks.tracker.Spared(); spared == l && cause == catchup.DeferredBlocks && !forced {
 			p.place.deferred, p.place.elsewhere = true, true
 		}
 		if forced {

@@ -3,6 +3,7 @@ package overlay
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
@@ -41,6 +42,7 @@ type contact struct {
 	introduced bool            // its claims have arrived
 	dialed     bool            // this node opened the session
 	expected   bool            // it is at a bootstrap or lost address, or its last run could be dialed there
+	listed     bool            // its key is among the private peers'
 	chosen     bool
 	guest      bool   // it has one of the guests' places
 	picked     bool   // what plan is about to set chosen to
@@ -127,6 +129,7 @@ func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) 
 	if earlier != nil && earlier.Addr == addr && contactOf(&earlier.Peer).introduced {
 		c.past = flagIf(earlier.Reachable, wire.WasReachable) | flagIf(!earlier.Reachable, wire.WasUnreachable)
 	}
+	c.listed = slices.ContainsFunc(h.privateKeys, func(key ident.Key) bool { return key.ID() == id })
 	c.expected = h.dialer.isSought(addr)
 	if earlier != nil && earlier.Addr == addr {
 		last := contactOf(&earlier.Peer)
@@ -137,7 +140,7 @@ func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) 
 
 // Retain keeps no rival across the link to a sentry, where a vote's way depends on who is in the table.
 func (h host) Retain(s *session.Session) *session.Session {
-	if h.transport.behindSentries || h.mayHide(contactOf(&s.Peer)) || s.Banned(h.env.Now()) {
+	if h.transport.behindSentries || contactOf(&s.Peer).mayHide() || s.Banned(h.env.Now()) {
 		return nil
 	}
 	c := new(contact)

@@ -116,7 +116,7 @@ func (o *Overlay) CrawlHeldBack() bool { return o.crawl.heldBack() }
 // present reports whether a node of the crawl has a session, or is this one.
 func (o *Overlay) present(n crawlEntry) bool {
 	there := o.roster.byAddr[n.Addr]
-	return there != nil && n.mayBe(there.ID) || n.Top != 0 && o.roster.get(n.Top) != nil || o.IsOwn(n.Addr)
+	return there != nil && n.mayBe(there.ID) || n.Top != 0 && o.roster.visible(n.Top) != nil || o.IsOwn(n.Addr)
 }
 
 func (o *Overlay) onCrawlDialed(n crawlEntry, s *session.Session, err error) {

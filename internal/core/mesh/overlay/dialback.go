@@ -46,7 +46,7 @@ func (r *reachability) onCheck(from *contact, m *wire.Check) {
 	}
 	var asked [dialBackPeers]*contact
 	suitable := func(c *contact) bool {
-		return c != from && !c.Suspect() && !wire.IsTCPCaller(c.Addr) && !c.flags.Has(wire.Private) && (!onlyOld || !young(c)) && !slices.Contains(asked[:], c) &&
+		return c != from && !c.Suspect() && !wire.IsTCPCaller(c.Addr) && !c.mayHide() && (!onlyOld || !young(c)) && !slices.Contains(asked[:], c) &&
 			usable(addr, c.Addr) && !slices.Contains(c.Links, from.Tag())
 	}
 	spared := r.sparedFromDialingBack(suitable)
@@ -90,7 +90,7 @@ func (r *reachability) sparedFromDialingBack(suitable func(*contact) bool) (spar
 }
 
 func (r *reachability) onDialBack(from *contact, m *wire.DialBack) {
-	if !r.transport.afford(from, 1) || !meaningful(m.Addr, from.Addr) || r.roster.get(m.Top) != nil || r.roster.byAddr[m.Addr] != nil ||
+	if !r.transport.afford(from, 1) || !meaningful(m.Addr, from.Addr) || r.roster.visible(m.Top) != nil || r.roster.visibleAt(m.Addr) != nil ||
 		r.closed() {
 		return
 	}
@@ -122,7 +122,7 @@ func (r *reachability) dialableNodes() (count int) {
 }
 
 func (r *reachability) onDialedBack(from *contact, m *wire.DialedBack) {
-	if c := r.roster.get(m.Top); c != nil && c != from {
+	if c := r.roster.visible(m.Top); c != nil && c != from {
 		if r.transport.afford(from, 1) {
 			r.transport.send(c, m)
 		}

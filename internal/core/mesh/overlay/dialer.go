@@ -89,9 +89,10 @@ func newDialer(s shared, live *liveness, reach *reachability, host dialerHost, c
 	}
 	d.rounds = s.env.NewTimer(d.round)
 	d.setSeeds(c.Bootstrap)
-	for _, addr := range c.Remembered {
-		addr = wire.Canonical(addr)
-		d.lose(addr)
+	for i, addr := range c.Remembered {
+		if addr = wire.Canonical(addr); i < maxLost { // the first matter most, and a full list would drop those
+			d.lose(addr)
+		}
 		d.remembered = append(d.remembered, addr)
 		d.foundAt[addr] = ident.Key{}
 	}

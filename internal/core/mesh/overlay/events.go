@@ -25,7 +25,7 @@ func (o *Overlay) throughNAT(c *contact) bool {
 func (o *Overlay) onObserved(by *contact, addr netip.AddrPort) { o.reach.noteObserved(by, addr) }
 
 func (o *Overlay) onEvicted(c *contact) {
-	if c.dialable() || c.diedUntested() && !o.mayHide(c) { // lost addresses are named to whoever asks
+	if c.dialable() || c.diedUntested() && !c.mayHide() { // lost addresses are named to whoever asks
 		o.dialer.lose(c.dialAddr())
 	}
 }

@@ -272,13 +272,13 @@ func (f *finder) sample(m *wire.Find, eligible func(*contact) bool) []*contact {
 // worthDialing reports whether a referral is of a node that has no session and did not just fail. If it
 // has a session, but the claims known here look out of date, they are fetched.
 func (f *finder) worthDialing(h *wire.Contact) bool {
-	if c := f.roster.get(h.Top); c != nil {
+	if c := f.roster.visible(h.Top); c != nil {
 		if !c.dialable() || c.run != h.Run || !c.flags.Has(wire.Settled) && !c.chosen {
 			f.live.probe(c)
 		}
 		return false
 	}
-	if c := f.roster.byAddr[h.Addr]; c != nil {
+	if c := f.roster.visibleAt(h.Addr); c != nil {
 		f.live.probe(c) // one of the two is not there any more
 		return false
 	}
@@ -300,7 +300,7 @@ func (f *finder) connect(addr netip.AddrPort, done func(opened bool)) bool {
 
 // dialReferred dials an address that a peer named. If it returns true, done gets the contact or nil, later.
 func (f *finder) dialReferred(addr netip.AddrPort, done func(*contact)) bool {
-	return f.transport.affordDial() && f.transport.sessions.Dial(addr, session.Attempts, func(s *session.Session, err error) {
+	ended := func(s *session.Session, err error) {
 		if err != nil {
 			f.failed[addr] = f.env.Now() + failedFor
 			f.host.onReferralFailed(addr)
@@ -308,7 +308,15 @@ func (f *finder) dialReferred(addr netip.AddrPort, done func(*contact)) bool {
 			return
 		}
 		done(contactOf(&s.Peer))
-	})
+	}
+	if !f.transport.affordDial() {
+		return false
+	}
+	if c := f.roster.byAddr[addr]; c != nil && c.mayHide() { // it would be silent to anybody else
+		f.env.After(f.transport.sessions.SilentAfter(session.Attempts), func() { ended(nil, session.ErrSilent) })
+		return true
+	}
+	return f.transport.sessions.Dial(addr, session.Attempts, ended)
 }
 
 // forget drops the failures that have lapsed, and the allowances of subnets that one peer's limit covers.

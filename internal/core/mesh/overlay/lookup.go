@@ -163,7 +163,7 @@ func (l *lookup) try(s *step) {
 			end(answered)
 		})
 	}
-	if c := f.roster.get(s.top); c != nil {
+	if c := f.roster.visible(s.top); c != nil {
 		ask(c)
 	} else if f.env.Now() < f.failed[s.addr] || !f.dialReferred(s.addr, ask) {
 		slow.Reset(0)

@@ -204,7 +204,7 @@ func (p *puncher) setGroup(via *contact, named, confirmed []wire.Contact) {
 func (p *puncher) invite() {
 	now := p.env.Now()
 	for _, m := range p.members {
-		if c := p.roster.get(m.top); c != nil && !c.silent() {
+		if c := p.roster.visible(m.top); c != nil && !c.silent() {
 			m.wait, m.invited, m.failed = 0, false, false
 			continue
 		}

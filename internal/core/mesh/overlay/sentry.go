@@ -29,12 +29,24 @@ func (o *Overlay) Passes(d *wire.Datagram) bool {
 
 // private reports whether this node is a sentry for the contact.
 func (o *Overlay) private(c *contact) bool {
-	return c.flags.Has(wire.Private) && slices.Contains(o.privateKeys, c.Key)
+	return c.flags.Has(wire.Private) && c.listed
 }
 
 // mayHide reports whether a contact is behind sentries, or might have said so if it had lived longer.
-func (o *Overlay) mayHide(c *contact) bool {
-	return c.flags.Has(wire.Private) || slices.Contains(o.privateKeys, c.Key)
+func (c *contact) mayHide() bool { return c.flags.Has(wire.Private) || c.listed }
+
+// visible returns the contact with an ID that a peer has named, or nil. It leaves out those that may hide:
+// whatever this node did differently for one of them would confirm a guess.
+func (r *roster) visible(top uint64) *contact { return unlessHiding(r.get(top)) }
+
+// visibleAt is visible for an address.
+func (r *roster) visibleAt(addr netip.AddrPort) *contact { return unlessHiding(r.byAddr[addr]) }
+
+func unlessHiding(c *contact) *contact {
+	if c != nil && c.mayHide() {
+		return nil
+	}
+	return c
 }
 
 // pickSentries picks the sentries that have agreed to be this node's.

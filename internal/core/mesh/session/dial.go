@@ -78,6 +78,11 @@ func (l *Layer) Dial(addr netip.AddrPort, attempts int, done func(*Session, erro
 	return l.dial(wire.Canonical(addr), attempts, callPublic, done)
 }
 
+// SilentAfter returns how long a Dial takes that nobody answers.
+func (l *Layer) SilentAfter(attempts int) time.Duration {
+	return firstWait<<(attempts-1) - firstWait + lastWait + time.Duration(attempts)*l.schedDelays()
+}
+
 // Punch is Dial for a node behind NAT that is dialing this one at the same time.
 func (l *Layer) Punch(addr netip.AddrPort, done func(*Session, error)) bool {
 	return l.dial(wire.Canonical(addr), Attempts, callPunch, done)

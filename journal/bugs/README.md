@@ -332,6 +332,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A home stays unready beside six ready peers once most public nodes have died](home-unready-among-seven-of-ten.md)
 - [A node whose disk hung stayed ready](hung-disk-stays-ready.md)
 - [Two joiners whose only peer died never met](joiners-whose-only-peer-dies.md)
+- [A key over its share kept a restarted node unready](key-over-its-share-holds-a-start.md)
 - [A node that is killed before its first check ends does not count itself](killed-before-the-first-check.md)
 - [Neighbours on one private subnet made a quorum](lan-neighbours-make-quorum.md)
 - [Each stranger could add 5 s to a start](late-answers-hold-start.md)
@@ -339,12 +340,14 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Claims that nobody served were waited for twice, or for as long as other blocks came](late-claims-renew-a-start.md)
 - [A start waited twice for a block that nobody served](failed-block-renews-a-start.md)
 - [Keys that were listed during a start had their blocks called lost](listed-late-loses-own-blocks.md)
+- [A long or starved start ended without confirmed blocks](long-start-ends-without-confirmed-blocks.md)
 - [A lowered rate limit kept earlier blocks out](lowered-limit-blocks-catch-up.md)
 - [Two of three reachable nodes had no proof of it, and no quorum](majority-without-proof-deadlock.md)
 - [Half of a bootstrap list that mixed IP families was a quorum](mixed-families-make-quorum.md)
 - [A node stayed ready without a block that a narrow majority held](narrow-majority-beyond-the-census.md)
 - [The dead keys of one machine kept a whole network from starting](new-keys-deadlock-start.md)
 - [Among three nodes, one holder and a late answer make a node unready](one-holder-and-a-late-answer.md)
+- [One restart after a scale-down stayed at `no_quorum` beside ready peers](one-restart-after-a-scale-down.md)
 - [The only bootstrap node was ready without the peer that it remembered](only-bootstrap-node-ready-alone.md)
 - [With one bootstrap node, homes that restart together take 8 to 10 s to become ready](only-seed-slows-starts.md)
 - [An honest producer was taken for over its rate](over-rate.md)
@@ -364,6 +367,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A start ended ready as its only producer was unlisted](start-ends-as-its-producer-is-unlisted.md)
 - [Start ignored its context before the genesis time](start-ignores-its-context.md)
 - [A start did not wait for a node whose address it lacked](start-skips-unlocated-nodes.md)
+- [A start spared a backlog that the node had itself confirmed](start-spares-what-it-confirmed-itself.md)
 - [A start gave 5 s to a push that brought nothing, from a holder that served nothing](start-waits-for-an-empty-push.md)
 - [A start waited for a dead peer as long as anything else renewed the wait](starts-wait-for-silent-peers.md)
 - [A node stays ready without a block that a narrow majority holds](table-misses-a-narrow-majority.md)
@@ -660,12 +664,14 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A poll was decided by the side on which the block had failed](poll-counts-the-failed-side.md)
 - [During an upgrade, only the nodes with the key were polled](poll-ignores-release-peers.md)
 - [A deserted node did not call those that were named as punchable](punchable-nodes-are-never-called.md)
+- [After all nodes restarted, most relays relayed nothing for a minute](reach-unknown-after-all-restart.md)
 - [A restart forgot the only address that was left](restart-forgets-the-last-address.md)
 - [Partly fixed: members that relay nothing starve honest nodes behind NAT](riders-starve-nodes-behind-nat.md)
 - [The scouts of 16 topics used up a subnet's handshakes](scouts-use-up-a-subnets-handshakes.md)
 - [Sentries filled their validator's downlink with copies of each vote](sentries-flood-validator.md)
 - [A validator ran on one sentry after two had swapped addresses](sentry-address-never-redialed.md)
 - [A sentry said no for a validator that it had hardly asked](sentry-budget-false-gap.md)
+- [A sentry confirmed a guess of its validator's address or ID](sentry-confirms-a-guess.md)
 - [Behind a sentry, a block was called lost that the network held](sentry-makes-false-lost-block.md)
 - [A sentry named its validator's address](sentry-names-its-validator.md)
 - [A sentry panicked on streamed blocks](sentry-panics-on-streamed-blocks.md)

@@ -383,6 +383,13 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Keys that leave, and trusted nodes
 
+- [Idle keys pushed a removed producer out of the trusted nodes' list](idle-keys-push-out-a-removed-producer.md)
+- [A joiner took a thief's block while it paged the trusted nodes' list](joiner-saves-while-it-pages.md)
+- [A restart lost the quotes of a seal, and a 13th seal had none](restart-loses-quotes.md)
+- [A seal took minutes to reach running nodes](seal-waits-behind-a-backoff.md)
+- [Two replaced trusted nodes kept a seal from a follower](replaced-trusted-nodes-hide-a-seal.md)
+- [A start hung while a sealing node was down](polls-renew-a-starts-wait.md)
+- [Former keys slowed every start](former-keys-slow-every-start.md)
 - [Adding a key strands a node that was away](added-key-strands-a-returner.md)
 - [A mistyped member key silenced the right one for good](corrected-typo-silences-producer.md)
 - [A crash reopened a removed key's deadline](crash-reopens-removal.md)

@@ -67,7 +67,7 @@ It costs one more question to each trusted node, at a start and when its seals c
 ## What remains
 
 - The trusted nodes are silent, a seal was once withdrawn, and only hostile peers have quotes: `TestAJoinerThatHearsOnlyOldQuotesTakesNoWithdrawnSeal`. The node fetches the blocks when they are back.
-- The trusted nodes are silent, and none of the up to 32 peers that the start asks has their quotes: all are the thief's, or have restarted since. Quotes are not stored.
+- The trusted nodes are silent, and none of the up to 32 peers that the start asks has their quotes: all are the thief's. Quotes [are now stored](restart-loses-quotes.md).
 
 A seal that names no end was open to a thief's Record, which set the latest header without a block. Such headers now wait for the hold too: `TestAThiefsRecordGivesAJoinerNoEndForASealWithoutOne`.
 

@@ -16,9 +16,7 @@ import (
 
 // sealAndMute gives the seal to the trusted nodes alone, and has them send nothing until unmute is called.
 func (a *agreeing) sealAndMute() (unmute func()) {
-	for _, n := range a.thieves {
-		n.Trust().SetNetwork(network.New("test", 3, nil, nil))
-	}
+	a.freeThieves()
 	a.give(a.trusted, a.seal())
 	a.give(nil, network.Members{Producers: a.listed.Producers})
 	a.run(20 * time.Second)
@@ -133,7 +131,7 @@ func (a *agreeing) quotesOf(n *node) (quotes []*wire.Quote) {
 		}
 		return m
 	}
-	n.receive(a.thieves[1], &wire.AskQuotes{})
+	n.receive(a.thieves[1], &wire.AskQuotes{Pages: true})
 	a.run(time.Second)
 	n.alter = nil
 	return quotes

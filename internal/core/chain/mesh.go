@@ -39,7 +39,7 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 	case *wire.AskWord, *wire.Word:
 		c.node.Trust.Handle(from, m)
 	case *wire.AskQuotes:
-		c.catchup.Agreement.OnAskQuotes(from)
+		c.catchup.Agreement.OnAskQuotes(from, m)
 	case *wire.Quote:
 		c.catchup.Agreement.OnQuote(from, m)
 	case *wire.Describe:

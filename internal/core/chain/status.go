@@ -39,8 +39,10 @@ type Status struct {
 	Departed []ident.Key
 	// Overruled has some of the node's own producers that most trusted nodes have sealed.
 	Overruled []ident.Key
-	Declined  []catchup.Declined
-	Excluded  []catchup.Exclusion
+	// Omitted counts the keys with seals or retained blocks for which this trusted node's statement has no room.
+	Omitted  int
+	Declined []catchup.Declined
+	Excluded []catchup.Exclusion
 	// Evicted has the last of some runs of blocks that peers know of and no longer hold, though they have not expired.
 	Evicted []store.Position
 	// Unsupplied has some blocks that streams wait for, and that every peer in reach has passed without the body.
@@ -69,6 +71,7 @@ func (c *Chain) Status() Status {
 	s.Ready = s.Why == ""
 	s.Excluded, s.Departed, s.Capped = c.catchup.Endings.Exclusions(), c.heads.DepartedKeys(), c.logs.Capped()
 	s.Overruled, s.Evicted, s.Unsupplied = c.catchup.Agreement.Overruled(), c.catchup.Endings.Evictions(), c.catchup.Wants.Unsupplied()
+	s.Omitted = c.catchup.Agreement.Omitted()
 	s.Proposals, s.Proposed = c.catchup.Bases.Proposals()
 	for _, l := range c.heads.Claimed() {
 		blocks, bytes := c.backlog(l)

@@ -71,6 +71,10 @@ func producerNotes(s *chain.Status) (notes []Note) {
 	note(s.Overruled, "producer_sealed", "Most trusted nodes have sealed %s, so this node takes no new block of it, though its own lists have it as a producer.")
 	note(s.Departed, "former_unlisted", "Peers hold blocks of %s, which they have removed as a producer and this node has never listed, so it gets none of them. "+
 		"If that key was a producer of this network, add it to `former` in the network file or the members.")
+	if s.Omitted > 0 {
+		notes = append(notes, Note{"trusted_list_full", fmt.Sprintf("This trusted node has no room to tell others of %d removed keys that are sealed or have retained blocks. "+
+			"Nodes that do not list those keys get neither their blocks nor their seals. Give every node the same `former` and `retired` entries.", s.Omitted)})
+	}
 	for _, e := range s.Excluded {
 		taken := fmt.Sprintf("none of its blocks after %d", e.After)
 		if e.Header.Seq <= e.After {

@@ -27,11 +27,13 @@ type WordKind uint8
 
 // The kinds. A node gives no answer to one that it does not know.
 const (
-	WordReceipt WordKind = iota + 1 // whether the signer has saved a block
-	WordHeads                       // what it holds
-	WordKeys                        // what it knows of keys that have left
-	WordPresent                     // nothing but whether it is in reach
-	WordSeals                       // the keys that it seals, with a date, for the asker to quote
+	WordReceipt   WordKind = iota + 1 // whether the signer has saved a block
+	WordHeads                         // what it holds
+	WordKeys                          // what it knows of keys that have left
+	WordPresent                       // nothing but whether it is in reach
+	WordSeals                         // the keys that it seals, with a date, for the asker to quote
+	WordKeyRange                      // the part of WordKeys that lies in a range, or sums of that
+	WordSealsPage                     // a part of the keys that it seals, if WordSeals has no room for all
 )
 
 // WordSalt is drawn for each question, so that no earlier answer fits.
@@ -54,7 +56,11 @@ type Word struct {
 }
 
 // AskQuotes asks for each trusted node's latest answer to WordSeals.
-type AskQuotes struct{}
+type AskQuotes struct {
+	// Pages asks for some answers to WordSealsPage too, beginning with those at From.
+	Pages bool
+	From  KeyPlace
+}
 
 // Quote is one of those, with the question that it answered.
 type Quote struct {
@@ -85,7 +91,11 @@ func (*AskQuotes) Type() Type { return TypeAskQuotes }
 // Type implements Message.
 func (*Quote) Type() Type { return TypeQuote }
 
-func (*AskQuotes) code(*coder) {}
+func (m *AskQuotes) code(c *coder) {
+	if omissible(c, &m.Pages, (*coder).flag); m.Pages {
+		u64(c, &m.From)
+	}
+}
 
 func (m *Quote) code(c *coder) {
 	m.Question.code(c)

@@ -31,12 +31,16 @@ type Journal struct {
 	hasChanges bool // the file has lines after its snapshot
 	ahead      bool // the file may hold a change that has failed
 	spare      spare
+	expendable bool // it does without the reserve
 }
 
 // Journal returns the journal of a name. If spareName is not empty, that file repeats its changes.
 func (s *Files) Journal(name, spareName string) *Journal {
 	return &Journal{files: s, name: name, spare: spare{name: spareName}}
 }
+
+// Cache returns a journal that its user can do without. A full disk fails its writes, and keeps the reserve for the others.
+func (s *Files) Cache(name string) *Journal { return &Journal{files: s, name: name, expendable: true} }
 
 // File returns the name of the journal's file.
 func (j *Journal) File() string { return j.name + journalSuffix }
@@ -192,7 +196,7 @@ func (j *Journal) Record(change any, snapshot func() any) error {
 	}
 	j.close()
 	content := append(appendLines(nil, snapshotLine, snapshot()), lines...)
-	return s.WithReserve(func() error {
+	replace := func() error {
 		if err := s.upgrade(); err != nil {
 			return err
 		}
@@ -215,5 +219,9 @@ func (j *Journal) Record(change any, snapshot func() any) error {
 			j.file, j.size, j.snapshot = file, len(content), len(content)
 		}
 		return nil
-	})
+	}
+	if j.expendable {
+		return replace()
+	}
+	return s.WithReserve(replace)
 }

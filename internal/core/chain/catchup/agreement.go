@@ -1,17 +1,13 @@
 package catchup
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
-	"github.com/larkcast/larkcast/internal/core/chain/trust"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -26,137 +22,78 @@ var askAllPause = env.Backoff{First: log.TickEvery, Last: 5 * time.Minute}
 
 // Agreement is what most of the trusted nodes say of the keys that have left. That counts as if it stood in the lists.
 //
-// An initial sync asks them all. A running node asks only those that it keeps sessions with, which tell it a sum of what they take
-// to be agreed. If that is not its own, it asks all again.
+// An initial sync asks them all. A running node asks only those that it keeps sessions with, which tell it sums of what they take
+// to be agreed. If those are not its own, or one does not answer, it asks all again.
+//
+// Each trusted node makes a statement (agreement_statement.go), of which the others keep a view (agreement_view.go), on disk too
+// (agreement_stored.go). A view follows by revisions, or by comparing sums (agreement_compare.go). The views, and the signed lists
+// of seals (agreement_quotes.go), are counted in agreement_tally.go.
 //
 // Invariants:
 //   - A fact is adopted once most of the listed nodes say it, and dropped once so many deny it that most cannot say it.
 //   - Silence changes nothing, and what was adopted outlives a restart.
+//   - An initial sync's wait is renewed only by parts of first answers that tell something new, and only while most of the listed nodes send such.
 type Agreement struct {
 	ground
-	// changed is called after a change of Network.
+	// changed is called after a change of Network, or of OnlyQuoted.
 	changed func()
 
-	lists     *network.Network // as the node was given them
+	lists     *network.Network                // as the node was given them
+	entries   map[ident.Key][]network.Retired // of those, or nil until ownEntries needs them
 	statement statement
 	views     []*view // in the order of the list
+	tally
 
-	facts map[fact]bool
-	sum   uint64
-	held  map[ident.Key][]network.Retired // the facts that are held, the highest first
-	// tallied is false while a view or the lists have changed since the facts were counted, and open has the facts that the others may yet carry.
-	tallied   bool
-	talliedAt env.Time
-	open      bool
-
-	// An initial sync waits for the agreement from waitingSince on, or that is Never. It gives up AnswerWait after patientFrom, or after most have last been heard.
+	// An initial sync waits for the agreement from waitingSince on, or that is Never. It gives up AnswerWait after patientFrom, or after most have last made progress.
 	starting                  bool
 	waitingSince, patientFrom env.Time
 	relisted                  bool // during that wait
-	// No block is saved in that wait, until AnswerWait after heardAt, when a peer was first heard in it. An initial sync may never get a quorum.
+	// No block is saved in that wait, until AnswerWait after that progress or heardAt, when a peer was first heard. An initial sync may never get a quorum.
 	heardAt env.Time
 	holding bool
 	suspend int // the number of the last that was seen
 
 	// Peers are asked for quotes in turn. Those count from the end of that hold.
 	quotesAsked env.Time
-	quotesTurn  int
+	quotesTurn  uint64
 	quotesCount bool
+
+	// The views are written by one job at a time, and from nextSave on.
+	nextSave env.Time
 }
 
-// fact is one thing that is said of a key. With nothing but the key, it says that the key has left.
-type fact struct {
-	network.Retired
-	// held says that a branch ends there on the speaker's disk. Otherwise its lists say so.
-	held bool
-}
-
-// view is what one trusted node says.
-type view struct {
-	key     ident.Key
-	query   wire.KeysQuery // for what has changed since
-	states  map[ident.Key]said
-	whole   bool // the last page has come
-	fresh   bool // and in the present initial sync, if there is one
-	inquiry *trust.Inquiry
-	asked   env.Time
-	paged   env.Time // when its latest page came
-	pages   int      // since the last whole answer
-	due     bool
-	// Its sum makes the node ask all again only from quietUntil on.
-	pause      time.Duration
-	quietUntil env.Time
-
-	seals        seals
-	sealsInquiry *trust.Inquiry
-}
-
-type said struct {
-	facts  []fact
-	sealAt env.Time
-}
-
-// newAgreement returns what an earlier run has adopted.
+// newAgreement returns what an earlier run has adopted and heard.
 func newAgreement(g ground, changed func()) *Agreement {
-	ag := &Agreement{ground: g, changed: changed, facts: map[fact]bool{}, waitingSince: env.Never}
-	if len(g.node.Trust.Listed()) > 0 {
-		for _, r := range g.node.Store.Agreed() {
-			ag.facts[fact{Retired: r}] = true
-		}
-	}
+	ag := &Agreement{ground: g, changed: changed, tally: newTally(), waitingSince: env.Never}
 	g.node.Trust.Serve(wire.WordKeys, ag.serve)
+	g.node.Trust.Serve(wire.WordKeyRange, ag.serveRange)
 	g.node.Trust.Serve(wire.WordSeals, ag.serveSeals)
+	g.node.Trust.Serve(wire.WordSealsPage, ag.serveSealsPage)
+	ag.recallFacts()
 	ag.SetLists(g.node.Network)
-	ag.index()
+	ag.recallViews()
 	return ag
 }
 
 // SetLists takes the node's own lists. It follows trust.Nodes.SetNetwork.
 func (ag *Agreement) SetLists(n *network.Network) {
-	ag.lists, ag.statement.keys, ag.tallied = n, nil, false
+	ag.lists, ag.entries, ag.statement.candidates, ag.allStale = n, nil, nil, true
 	old := ag.views
 	ag.views = nil
 	for _, key := range ag.node.Trust.Listed() {
 		if i := slices.IndexFunc(old, func(v *view) bool { return v.key == key }); i >= 0 {
-			ag.views = append(ag.views, old[i])
+			ag.views, old = append(ag.views, old[i]), slices.Delete(old, i, i+1)
 		} else {
-			ag.views = append(ag.views, &view{key: key, due: true})
+			ag.views = append(ag.views, newView(key))
 		}
 	}
-	if len(ag.views) == 0 && len(ag.facts) > 0 {
-		clear(ag.facts)
-		ag.index()
+	for _, v := range old {
+		ag.forget(v)
 	}
-}
-
-// Network returns the node's lists with what is agreed. Only a seal takes a key from the node's own producers.
-func (ag *Agreement) Network() *network.Network {
-	if len(ag.facts) == 0 {
-		return ag.lists
+	if len(ag.views) == 0 {
+		ag.tally = newTally()
+		ag.storeFacts()
 	}
-	m := network.Members{Producers: ag.lists.Producers}
-	for f := range ag.facts {
-		switch {
-		case f.held, !f.Sealed && ag.lists.IsProducer(f.Key):
-		case f.Retired == network.Retired{Key: f.Key}:
-			m.Former = append(m.Former, f.Key)
-		default:
-			m.Retired = append(m.Retired, f.Retired)
-		}
-	}
-	n := ag.lists.With(m)
-	n.Voters = ag.lists.Voters
-	return n
-}
-
-// Overruled returns some of the node's own producers that are sealed by agreement.
-func (ag *Agreement) Overruled() (keys []ident.Key) {
-	for _, r := range ag.node.Network.Retired {
-		if len(keys) < log.MaxNamed && ag.lists.IsProducer(r.Key) && !slices.Contains(keys, r.Key) {
-			keys = append(keys, r.Key)
-		}
-	}
-	return keys
 }
 
 // Awaited reports whether an initial sync has yet to hear enough of the trusted nodes.
@@ -177,35 +114,37 @@ func (ag *Agreement) Review() (startAgain bool) {
 		ag.heardAt, ag.holding, ag.quotesCount = env.Never, true, false
 		for _, v := range ag.views {
 			v.inquiry.Cancel()
-			v.fresh, v.due = false, true
+			v.endComparison()
+			v.fresh, v.due, v.seals.named = false, true, 0
 		}
 	}
 	ag.starting, ag.suspend = starting, ag.node.Env.LastSuspend().Number
 	for _, v := range ag.views {
-		if !v.inquiry.Open() && (v.due || ag.Awaited() && !v.fresh && now-v.asked >= log.TickEvery || now-v.asked >= keysEvery && ag.polls(v)) {
+		if v.comparison != nil && now-v.comparison.answered >= log.AnswerWait {
+			v.endComparison()
+		}
+		due := v.due || ag.Awaited() && !v.fresh && now-v.asked >= log.TickEvery || now-v.asked >= keysEvery && ag.polls(v)
+		if due && !v.inquiry.Open() && v.comparison == nil {
 			ag.ask(v)
 		}
 	}
-	if !ag.tallied && len(ag.views) > 0 && (ag.Awaited() || now-ag.talliedAt >= log.TickEvery) {
-		ag.tally()
+	if ag.Awaited() || now-ag.countedAt >= log.TickEvery {
+		ag.count()
 	}
+	ag.saveViews()
 	return ag.Awaited() && ag.reviewWait()
 }
 
 // polls reports whether a trusted node is asked as a matter of routine.
 func (ag *Agreement) polls(v *view) bool {
-	if ag.node.Trust.SelfListed() || ag.node.Table.BehindSentries() {
-		return true
-	}
-	for _, p := range ag.node.Trust.Kept() {
-		if p.Key == v.key {
-			return true
-		}
-	}
-	return false
+	return ag.pollsAll() || slices.ContainsFunc(ag.node.Trust.Kept(), func(p *peer.Peer) bool { return p.Key == v.key })
 }
 
-// reviewWait ends an initial sync's wait once the rest can change nothing, or most have been silent for long.
+func (ag *Agreement) pollsAll() bool {
+	return ag.node.Trust.SelfListed() || ag.node.Table.BehindSentries()
+}
+
+// reviewWait ends an initial sync's wait once the rest can change nothing, or most have made no progress for long.
 func (ag *Agreement) reviewWait() (startAgain bool) {
 	now, most := ag.node.Now(), ag.node.Trust.Majority()
 	if ag.node.Sync.Informed() {
@@ -214,19 +153,19 @@ func (ag *Agreement) reviewWait() (startAgain bool) {
 	if ag.heardAt == env.Never && ag.heads.Count(func(r *peers.Row) bool { return r.Peer.Heard > ag.waitingSince }) > 0 {
 		ag.heardAt = now
 	}
-	if ag.holding && now-ag.heardAt >= log.AnswerWait {
-		ag.quotesCount = true
-		ag.tally() // while a seal still drops the blocks that wait
+	var times []env.Time
+	for _, v := range ag.views {
+		times = append(times, v.progressed)
+	}
+	progressed, anyListed := quorum.Highest(times, most)
+	if ag.holding && now-max(ag.heardAt, progressed) >= log.AnswerWait {
+		ag.quotesCount, ag.allStale = true, true
+		ag.count() // while a seal still drops the blocks that wait
 		ag.holding = false
 	}
 	ag.askQuotes()
-	var paged []env.Time
-	for _, v := range ag.views {
-		paged = append(paged, v.paged)
-	}
-	mostPaged, anyListed := quorum.Highest(paged, most)
 	unheard := log.Count(ag.views, func(v *view) bool { return !v.fresh })
-	if ag.starting && anyListed && (unheard >= most || ag.open) && now-max(ag.patientFrom, mostPaged) < log.AnswerWait {
+	if ag.starting && anyListed && (unheard >= most || len(ag.pending) > 0) && now-max(ag.patientFrom, progressed) < log.AnswerWait {
 		return false
 	}
 	// The answers that the initial sync has had so far leave out the added keys, and it has long given up on those that it put off.
@@ -235,144 +174,26 @@ func (ag *Agreement) reviewWait() (startAgain bool) {
 	return again && ag.starting
 }
 
-func (ag *Agreement) ask(v *view) {
-	v.asked, v.due = ag.node.Now(), false
-	if v.key == ag.node.Self {
-		for ag.take(v, ag.page(v.query)) {
-		}
-		return
-	}
-	v.inquiry = ag.node.Trust.Ask(trust.Question{
-		Kind: wire.WordKeys, Query: wire.Marshal(&v.query), To: []ident.Key{v.key}, For: log.AnswerWait,
-		Answer: func(word trust.Word) {
-			var w wire.KeysWord
-			switch err := wire.Unmarshal(word.Payload, &w); {
-			case err != nil:
-				ag.node.Env.Count("drop_word_malformed")
-			case ag.take(v, &w):
-				ag.ask(v)
-			default:
-				ag.compare(v, w.Agreed)
-				ag.renewSeals(v, w.SealsDate)
-			}
-		},
-	})
-}
-
-// take enters one page of an answer, and reports whether the next is to be asked for.
-func (ag *Agreement) take(v *view, w *wire.KeysWord) (more bool) {
-	now := ag.node.Now()
-	if w.Run != v.query.Run || v.states == nil {
-		v.states, v.whole = map[ident.Key]said{}, false
-	}
-	for _, s := range w.Keys {
-		if delete(v.states, s.Key); !s.Withdrawn && len(v.states) < 2*maxStated {
-			v.states[s.Key] = said{factsOf(s), now + time.Duration(s.OpenSeconds)*time.Second}
-		}
-	}
-	v.query, v.paged = wire.KeysQuery{Run: w.Run, After: w.Through}, now
-	if w.More {
-		v.whole, v.pages = false, v.pages+1
-		return v.pages < 2*maxStated // no honest answer is longer
-	}
-	v.pages = 0
-	if len(w.Keys) > 0 || !v.whole || !v.fresh {
-		v.whole, v.fresh, ag.tallied = true, true, false
-		ag.node.ReviewWithin(log.ReviewSoon)
-	}
-	return false
-}
-
-// factsOf leaves out the ends that no list could have, and repeats.
-func factsOf(s wire.KeyState) []fact {
-	facts := []fact{{Retired: network.Retired{Key: s.Key}}}
-	if s.Sealed {
-		facts = append(facts, fact{Retired: network.Retired{Key: s.Key, Sealed: true}})
-	}
-	for _, end := range s.Ends {
-		f := fact{network.Retired{Key: s.Key, Seq: end.Seq, Hash: end.Hash, Lineage: network.Lineage(end.Lineage), Sealed: s.Sealed && end.Listed}, !end.Listed}
-		if end.Seq <= log.MaxSeq && f.Check() == nil && !slices.Contains(facts, f) {
-			facts = append(facts, f)
-		}
-	}
-	return facts
-}
-
-// compare has all trusted nodes asked if one's sum is not this node's. One that keeps differing does that ever more seldom.
-func (ag *Agreement) compare(v *view, sum uint64) {
-	switch now := ag.node.Now(); {
-	case sum == ag.sum:
+// compareSums has all trusted nodes asked if one's sums are not this node's. One that keeps differing does that ever more seldom,
+// until its sum of the lists changes. So neither the blocks of an open key nor a lasting difference delay a seal.
+func (ag *Agreement) compareSums(v *view, w *wire.KeysWord) {
+	if w.Agreed == ag.sum || w.Listed != v.listedSum && w.Listed != ag.listedSum {
 		v.pause, v.quietUntil = 0, 0
-	case now >= v.quietUntil && !ag.Awaited() && !ag.node.Trust.SelfListed():
+	}
+	v.listedSum = w.Listed
+	if now := ag.node.Now(); w.Agreed != ag.sum && now >= v.quietUntil && !ag.Awaited() {
 		v.pause = askAllPause.Next(v.pause)
 		v.quietUntil = now + v.pause
-		for _, other := range ag.views {
-			other.due = other.due || now-other.asked >= log.TickEvery
-		}
+		ag.askAll()
 	}
 }
 
-// tally brings the facts up to date with the views.
-func (ag *Agreement) tally() {
-	ag.tallied, ag.talliedAt, ag.open = true, ag.node.Now(), false
-	heard := slices.DeleteFunc(slices.Clone(ag.views), func(v *view) bool { return !v.whole || ag.Awaited() && !v.fresh })
-	votes, sealAt := map[fact]int{}, map[ident.Key][]env.Time{}
-	for f := range ag.facts {
-		votes[f] = 0
+// askAll makes all trusted nodes due, unless the node asks them as a matter of routine.
+func (ag *Agreement) askAll() {
+	if ag.pollsAll() {
+		return
 	}
-	for _, v := range heard {
-		for key, s := range v.states {
-			sealAt[key] = append(sealAt[key], s.sealAt)
-			for _, f := range s.facts {
-				votes[f]++
-			}
-		}
+	for _, v := range ag.views {
+		v.due = v.due || ag.node.Now()-v.asked >= log.TickEvery
 	}
-	for _, f := range ag.quotedByMost() {
-		votes[f] = len(ag.views)
-	}
-	changed, relisted := false, false
-	for f, count := range votes {
-		vote := quorum.Tally{Yes: count, No: max(0, len(heard)-count), Silent: len(ag.views) - max(len(heard), count)}
-		stands := vote.Won() || ag.facts[f] && vote.Pending()
-		ag.open = ag.open || vote.Pending()
-		if stands == ag.facts[f] {
-			continue
-		}
-		if changed, relisted, ag.facts[f] = true, relisted || !f.held, true; !stands {
-			delete(ag.facts, f)
-		}
-	}
-	if changed {
-		ag.index()
-	}
-	if before := ag.node.Network; relisted {
-		ag.statement.keys = nil
-		ag.changed()
-		ag.relisted = ag.relisted || !before.SameProducers(ag.node.Network)
-	}
-	for key, times := range sealAt {
-		// Most have sealed the key by then. The margin keeps the trusted nodes from following each other's rounding.
-		if at, told := quorum.UpperMedian(times, len(ag.views)); told && at < ag.node.Store.SealTime(key)-keysEvery {
-			ag.node.Store.SealBy(key, at)
-		}
-	}
-}
-
-// index follows a change of the facts, and has the store keep those that shape the lists.
-func (ag *Agreement) index() {
-	var kept []network.Retired
-	ag.sum, ag.held = 0, map[ident.Key][]network.Retired{}
-	for _, f := range slices.SortedFunc(maps.Keys(ag.facts), func(a, b fact) int {
-		return cmp.Or(a.Compare(b.Retired), log.One(a.Sealed)-log.One(b.Sealed))
-	}) {
-		state := wire.KeyState{Key: f.Key, Sealed: f.Sealed, Ends: []wire.KeyEnd{{Seq: f.Seq, Hash: f.Hash, Lineage: uint64(f.Lineage), Listed: !f.held}}}
-		hash := sha256.Sum256(wire.Marshal(&wire.KeysWord{Keys: []wire.KeyState{state}}))
-		if ag.sum += binary.BigEndian.Uint64(hash[:]); f.held {
-			ag.held[f.Key] = append(ag.held[f.Key], f.Retired)
-		} else {
-			kept = append(kept, f.Retired)
-		}
-	}
-	ag.node.Store.NoteAgreed(kept)
 }

@@ -9,8 +9,10 @@ import (
 
 // A quote is a trusted node's answer to another node's question. It shows what was once said, and not that it still holds.
 
-// AskQuotes asks a peer for the answers that it has kept.
-func (t *Nodes) AskQuotes(p *peer.Peer) { t.send(p, &wire.AskQuotes{}) }
+// AskQuotes asks a peer for the answers that it has kept, and for its pages of seals from a place on.
+func (t *Nodes) AskQuotes(p *peer.Peer, from wire.KeyPlace) {
+	t.send(p, &wire.AskQuotes{Pages: true, From: from})
+}
 
 // SendQuotes answers that, as far as the peer's budget allows.
 func (t *Nodes) SendQuotes(to *peer.Peer, quotes []*wire.Quote) {

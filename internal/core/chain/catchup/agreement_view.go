@@ -1,0 +1,177 @@
+package catchup
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain/log"
+	"github.com/larkcast/larkcast/internal/core/chain/trust"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// maxPaged is how many changes of one run are fetched page by page, which takes a round trip for each 12 to 23 of them.
+// A comparison takes fewer round trips for more changes, and more bytes for fewer.
+const maxPaged = 128
+
+// view is what one trusted node says.
+//
+// Invariant: each state is the one at the revision in query, or a later one.
+type view struct {
+	key    ident.Key
+	query  wire.KeysQuery // for what has changed since
+	states map[ident.Key]*keyEntry
+	whole  bool // in this run of the node, the last part of an answer has come, and no part of another since
+	fresh  bool // a last part has come in the present or latest initial sync
+	// progressed is when a part before that one last changed a state. learned says that the part in hand has.
+	progressed env.Time
+	learned    bool
+
+	inquiry    *trust.Inquiry
+	comparison *comparison
+	asked      env.Time
+	pages      int // since the last whole answer
+	due        bool
+	// Its sum makes the node ask all again only from quietUntil on.
+	pause      time.Duration
+	quietUntil env.Time
+	listedSum  uint64 // in its latest answer
+
+	seals seals
+}
+
+func newView(key ident.Key) *view {
+	return &view{key: key, states: map[ident.Key]*keyEntry{}, due: true}
+}
+
+func (v *view) table() keyTable {
+	entries := make(keyTable, 0, len(v.states))
+	for _, e := range v.states {
+		entries = append(entries, *e)
+	}
+	return entries.sorted()
+}
+
+// askFor asks one trusted node. An answer that has the form of payload P is handed over.
+func askFor[P any, F interface {
+	*P
+	wire.Fields
+}](ag *Agreement, v *view, q trust.Question, answer func(F, *wire.Quote)) *trust.Inquiry {
+	q.To = []ident.Key{v.key}
+	q.Answer = func(word trust.Word) {
+		if payload := F(new(P)); wire.Unmarshal(word.Payload, payload) == nil {
+			answer(payload, word.Quote)
+		} else {
+			ag.node.Env.Count("drop_word_malformed")
+		}
+	}
+	return ag.node.Trust.Ask(q)
+}
+
+// ask asks a trusted node what has changed.
+func (ag *Agreement) ask(v *view) {
+	v.asked, v.due = ag.node.Now(), false
+	if v.key == ag.node.Self {
+		for ag.take(v, ag.page(v.query)) {
+		}
+		return
+	}
+	answered := false
+	q := trust.Question{Kind: wire.WordKeys, Query: wire.Marshal(&v.query), For: log.AnswerWait, Done: func() {
+		// A node that no longer lists itself keeps its sessions, and tells nobody of a seal.
+		if !answered && ag.polls(v) {
+			ag.askAll()
+		}
+	}}
+	v.inquiry = askFor(ag, v, q, func(w *wire.KeysWord, _ *wire.Quote) {
+		answered = true
+		ag.compareSums(v, w)
+		switch {
+		case w.More && w.Revision > w.Through && (w.Run != v.query.Run || w.Revision-w.Through > maxPaged):
+			ag.beginComparison(v, wire.KeysQuery{Run: w.Run, After: w.Revision})
+		case ag.take(v, w):
+			ag.ask(v)
+		}
+		ag.renewSeals(v, w.SealsDate)
+	})
+}
+
+// take enters one page of an answer, and reports whether the next is to be asked for.
+func (ag *Agreement) take(v *view, w *wire.KeysWord) (more bool) {
+	if w.Run != v.query.Run {
+		for key := range v.states {
+			ag.withdraw(v, key)
+		}
+	}
+	for _, s := range w.Keys {
+		if s.Withdrawn {
+			ag.withdraw(v, s.Key)
+		} else {
+			ag.enter(v, entryOf(s, ag.node.Now()))
+		}
+	}
+	ag.advance(v, wire.KeysQuery{Run: w.Run, After: w.Through})
+	if !w.More {
+		ag.noteWhole(v)
+		return false
+	}
+	ag.notePart(v)
+	v.pages++
+	return v.pages < maxStated // no honest answer is longer
+}
+
+func (ag *Agreement) enter(v *view, e keyEntry) {
+	key := e.state.Key
+	if old, known := v.states[key]; known && old.sum == e.sum && sameTime(old.sealAt, e.sealAt, ag.node.Now()) || !known && len(v.states) >= maxStated {
+		return
+	}
+	v.states[key], v.learned, ag.stale[key] = &e, true, true
+	ag.storeState(v, key)
+}
+
+// sameTime reports whether two times of sealing have both passed, or differ by no more than rounding and delay.
+func sameTime(a, b, now env.Time) bool { return (max(a, now) - max(b, now)).Abs() <= keysEvery }
+
+func (ag *Agreement) withdraw(v *view, key ident.Key) {
+	if _, known := v.states[key]; known {
+		delete(v.states, key)
+		ag.stale[key] = true
+		ag.storeState(v, key)
+	}
+}
+
+// advance notes the revision that a view has reached.
+func (ag *Agreement) advance(v *view, reached wire.KeysQuery) {
+	if v.query != reached {
+		v.query = reached
+		ag.storeRevision(v)
+	}
+}
+
+// notePart follows a part of an answer that is not its last.
+func (ag *Agreement) notePart(v *view) {
+	if v.whole = false; v.learned && !v.fresh {
+		v.progressed = ag.node.Now()
+	}
+	v.learned = false
+}
+
+// noteWhole follows the last part of an answer.
+func (ag *Agreement) noteWhole(v *view) {
+	ag.allStale = ag.allStale || !v.whole || !v.fresh
+	v.whole, v.fresh, v.learned, v.pages = true, true, false, 0
+	if ag.allStale || len(ag.stale) > 0 {
+		ag.node.ReviewWithin(log.ReviewSoon)
+	}
+}
+
+// forget ends the view of a node that is no longer listed.
+func (ag *Agreement) forget(v *view) {
+	v.endComparison() // its other inquiries have ended with its listing
+	for key := range v.states {
+		ag.withdraw(v, key)
+	}
+	ag.advance(v, wire.KeysQuery{})
+	ag.setList(v, nil)
+	ag.setPage(v, wire.AllKeys(), nil, always)
+}

@@ -81,8 +81,8 @@ func TestARightEndAboveARejectedBlockIsNotCalledWrong(t *testing.T) {
 		must(t, joiner.Start().WaitReady(nodetest.Context(t)))
 		time.Sleep(10 * time.Second)
 		status, err := joiner.Status()
-		if must(t, err); hasNote(&status, "network_file") || !hasNote(&status, "block_rejected") {
-			t.Errorf("the notes are %v", status.Notes)
+		if must(t, err); hasNote(&status, "network_file") || !slices.Equal(sealsOf(t, joiner, producer.Key()), net.Network.Retired) {
+			t.Errorf("the notes are %v, and the ends %v", status.Notes, status.Ends)
 		}
 	})
 }

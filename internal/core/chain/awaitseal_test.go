@@ -285,8 +285,12 @@ func TestAThiefsRecordGivesAJoinerNoEndForASealWithoutOne(t *testing.T) {
 	if a.run(time.Minute); a.plain.holds(forged) {
 		t.Error("the joiner has taken a forged block")
 	}
-	if !a.plain.Ready() || !a.plain.holds(a.history...) {
-		t.Errorf("the joiner lacks true blocks, or is not ready: %s", a.plain.Why())
+	if s := a.plain.Status(); !s.Ready || a.plain.holds(a.history[0]) || len(s.Excluded) == 0 {
+		t.Errorf("the joiner does not wait for an end to be named, and say so: %+v", s)
+	}
+	a.give(a.trusted, a.seal())
+	if a.run(time.Minute); a.plain.holds(forged) || !a.plain.holds(a.history...) {
+		t.Errorf("once the end is named, the joiner holds %v", a.plain.Store.Ranges(forged.Producer))
 	}
 }
 

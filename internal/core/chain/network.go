@@ -49,6 +49,7 @@ func (c *Chain) relist() {
 	c.logs.OpenStored()
 	c.logs.LoadForks()
 	c.logs.KeepTorn()
+	c.catchup.Wants.PassEnds()
 	c.keys.ReviewListedKeys()
 	c.logs.RefreshChanged()
 	c.catchup.Bases.AdoptProposals()

@@ -31,8 +31,11 @@ func TestAJoinerGetsASealedHistoryBelowRejectedBlocksOnTheTrustedNodesWord(t *te
 		n.Validate = rejectBad
 	}
 	thief.endWithRejectedBlocks(a.trusted)
-	a.give(a.trusted, network.Members{Producers: a.remaining(), Retired: []network.Retired{{Key: thief.key, Sealed: true}}})
+	a.give(a.trusted, a.removal())
 	a.give(nil, network.Members{Producers: a.remaining()})
+	for _, n := range a.trusted {
+		n.Store.SealBy(thief.key, n.env.Now()) // as if its time were up
+	}
 	a.run(20 * time.Second)
 	for _, n := range []*node{a.plain, a.hidden} {
 		if a.rejoin(n); !n.holds(a.history...) {

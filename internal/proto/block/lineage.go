@@ -51,6 +51,11 @@ func (h *Header) Children(hash ident.Hash) []*Header {
 	return []*Header{&long, &short}
 }
 
+// IsParentOf reports whether the block with a hash and a lineage follows h. That needs no header of that block.
+func (h *Header) IsParentOf(hash ident.Hash, lineage LongLineage) bool {
+	return slices.ContainsFunc(h.Children(hash), func(child *Header) bool { return child.LongLineage().Agrees(lineage) })
+}
+
 // Follows reports whether h names this block, with its history, as its predecessor.
 func (h *Header) Follows(before *Header) bool {
 	if h.Prev != before.Hash {

@@ -27,6 +27,22 @@ func (s *Store) Descend(header *block.Header, floor uint64) *block.Header {
 	return h.entries[h.search(floor)].Header
 }
 
+// DescendsFrom reports whether held headers lead down from one held header to the history of another, which may be the same.
+// A lineage bridges one missing header. The cost grows only with the numbers at which Descend stops.
+func (s *Store) DescendsFrom(top, ancestor *block.Header) bool {
+	for top = s.Descend(top, ancestor.Seq); top.Seq > ancestor.Seq; top = s.Descend(top, ancestor.Seq) {
+		below := s.Between(top.Producer, max(top.Seq, 2)-2, top.Seq-1)
+		i := slices.IndexFunc(below, func(h *block.Header) bool {
+			return h.Seq == top.Seq-1 && top.Follows(h) || h.Seq == top.Seq-2 && h.Seq >= ancestor.Seq && h.IsParentOf(top.Prev, top.ParentLineage())
+		})
+		if i < 0 {
+			return false
+		}
+		top = below[i]
+	}
+	return top.Seq == ancestor.Seq && top.LongLineage() == ancestor.LongLineage()
+}
+
 // LastBelow returns the last version of the highest held number below seq, or nil.
 func (s *Store) LastBelow(producer ident.Key, seq uint64) *block.Header {
 	s.mu.RLock()

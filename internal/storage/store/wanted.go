@@ -71,10 +71,14 @@ func (q *Leases) NewAsker() Asker {
 
 // unasked returns the number up to which blocks are sought when a follower waits for them: those below the base,
 // those that were evicted, and all that a producer is known to have published if it is no longer listed.
+// Of a sealed key all ancestors of its end are, since no producer can replace one that is lost, and nothing beyond that end is.
 func (h *history) unasked() uint64 {
 	last := max(h.beforeBase.Seq, h.evicted.Seq, h.evictedElsewhere)
 	if h.unlisted && h.latest != nil {
 		last = max(last, h.latest.Seq)
+	}
+	if d := &h.departure; d.Sealed && len(d.ends) > 0 {
+		return min(max(last, d.ends[0].Seq-1), d.ends[0].Seq)
 	}
 	return last
 }

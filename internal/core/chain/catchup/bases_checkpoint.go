@@ -8,18 +8,21 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // Standing is why a history does not begin at its position in the checkpoint.
 type Standing string
 
-// The standings. A header that bears the position out ends Checking, Unreached and Contradicted alike.
+// The standings. A header that bears the position out ends Checking, Unreached, RuledOut and Contradicted alike.
 const (
 	// Checking: peers are being asked for the header. Older blocks are not fetched meanwhile.
 	Checking Standing = "is still looking for that block's header"
 	// Unreached: no peer has shown the header, so the node catches up as if it had no checkpoint.
 	Unreached Standing = "has found no peer that has come so far"
+	// RuledOut: the lists end the key's history below it, and the node catches up likewise.
+	RuledOut Standing = "takes that key's blocks only up to a lower number"
 	// Contradicted: a header gives the block another hash, and the node catches up likewise.
 	Contradicted Standing = "has found that block with another hash"
 	// Outrun: the peers' history begins above it, and so does this node's.
@@ -251,11 +254,20 @@ func (bs *Bases) setAside(p *Proposal, standing Standing) {
 // shows reports whether a claim's peer should have a header that decides the log's proposal.
 func (bs *Bases) shows(l *log.Log, cl *peers.Claim) bool {
 	p := bs.origins.Of(l).proposal
-	if p == nil || p.Standing == Contradicted {
+	if p == nil || p.Standing == Contradicted || p.Seq > bs.endings.Ceiling(l) {
 		return false
 	}
 	holdsOne := max(cl.Base, p.Seq) <= min(cl.Through, p.Seq+1)
 	return (holdsOne || cl.Top == p.Seq || cl.Top == p.Seq+1) && !bs.mayHideLoss(l, p.Seq, false)
+}
+
+// UnreachedToShow returns the numbers that a List adds for a proposal which was set aside, and which its peer may yet bear out.
+func (bs *Bases) UnreachedToShow(l *log.Log, cl *peers.Claim) []wire.Span {
+	if bs.Spared(l) != 0 || !bs.shows(l, cl) {
+		return nil
+	}
+	p := bs.origins.Of(l).proposal
+	return []wire.Span{{First: p.Seq, Last: p.Seq + 1}}
 }
 
 // awaitsProof reports whether a peer that this node chose may yet show such a header.
@@ -292,6 +304,8 @@ func (bs *Bases) ReviewCheckpoint() {
 			}
 			bs.setAside(p, Outrun)
 		case p.Standing != Checking:
+		case (l.Sealed || l.Retired != nil) && p.Seq > bs.endings.LastTaken(l):
+			bs.setAside(p, RuledOut)
 		case bs.node.Sync.Informed() && !bs.awaitsProof(l) && bs.node.Now()-p.since >= log.LateAfter:
 			bs.setAside(p, Unreached)
 		default:

@@ -267,7 +267,7 @@ func (bs *Bases) BaseToShow(l *log.Log, cl *peers.Claim) uint64 {
 	o := bs.origins.Of(l)
 	first := bs.heads.First(cl)
 	switch {
-	case bs.shows(l, cl):
+	case bs.Spared(l) != 0 && bs.shows(l, cl):
 		return o.proposal.Seq + 1
 	case o.search.state == anchoring && first > l.Through+1 && first <= o.search.proposed,
 		o.search.state == anchoring && bs.onlyArchives(l, cl) && o.search.proposed > bs.node.Store.Consumed(l.Key):
@@ -307,11 +307,10 @@ func (bs *Bases) Anchor(l *log.Log, from *peer.Peer, h *block.Header) bool {
 	adjacent := h.Seq == proposed || h.Seq == proposed-1
 	bearsOut := adjacent || h.Seq > proposed && bs.lacksBase(l, from)
 	agreed := o.search.state == anchoring && proposed > l.Through+1 && bearsOut
-	decides := o.proposal != nil && (h.Seq == o.proposal.Seq || h.Seq == o.proposal.Seq+1)
-	// A header beyond a closed key's end still moves the base, so that readers get a gap.
+	// A header beyond a closed key's end decides no checkpoint. It still moves the base, so that readers get a gap.
 	permitted := bs.endings.Permits(l, h)
-	usable := permitted || agreed && !decides
-	if !agreed && !decides || h.Producer != l.Key || h.Seq > log.MaxSeq || !usable || !bs.node.GenuineFrom(from, h) {
+	decides := permitted && o.proposal != nil && (h.Seq == o.proposal.Seq || h.Seq == o.proposal.Seq+1)
+	if !agreed && !decides || h.Producer != l.Key || h.Seq > log.MaxSeq || !bs.node.GenuineFrom(from, h) {
 		return false
 	}
 	switch {
@@ -333,6 +332,8 @@ func (bs *Bases) Anchor(l *log.Log, from *peer.Peer, h *block.Header) bool {
 	// The header at the base comes with its block. Where the lists name no end, a kept header would stand for one.
 	if permitted && h.Seq != l.Base || !permitted && l.Retired != nil {
 		bs.endings.KeepShown(l, h)
+	} else if !permitted {
+		bs.node.Store.KeepWitness(h)
 	}
 	bs.wants.UnwantBelow(l, l.Base)
 	bs.node.ReviewWithin(log.ReviewSoon)

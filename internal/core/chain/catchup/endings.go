@@ -17,7 +17,8 @@ import (
 //
 // Nothing in a block proves when it was signed. So such a key is open for one retention, in which the node catches up on
 // it as on any other. Time in an initial sync does not count. Then it is sealed, and the node takes only what a hash names: see
-// endings_proof.go. The lists can seal a key at once, and open it again by making it a producer. No number of peers can do either,
+// endings_proof.go. The lists can seal a key at once, and open it again only by making it a producer: see store.KeyState.
+// No number of peers can do either,
 // but the trusted nodes can add to the lists: see Agreement.
 //
 // Invariant: of a sealed key the node takes only what a hash names. Peers' word can give a gap there, and never a block.
@@ -45,6 +46,9 @@ type closure struct {
 	shown *block.Header
 	// beyond is a block above LastTaken, and unnamed a lower one. The log is in Endings.excluding while either is set.
 	beyond, unnamed *Exclusion
+	// sentryBase is the lowest base of a sentry's, as of sentryHeard.
+	sentryBase  uint64
+	sentryHeard env.Time
 }
 
 // newEndings returns an Endings for a node that is starting.
@@ -92,6 +96,24 @@ func (es *Endings) expired(l *log.Log) bool {
 // NoteClosed follows a key's departure. end is the highest number that the node awaits of it, or zero.
 func (es *Endings) NoteClosed(l *log.Log, end uint64) { es.closures.Of(l).end = end }
 
+// NoteHead takes a peer's head of a key that has a log.
+func (es *Endings) NoteHead(l *log.Log, r *peers.Row, h wire.Head) {
+	es.noteEviction(l, r, h)
+	es.SeekExcluded(r, h)
+	if l.Closed() && es.node.Table.BehindSentries() && h.Base <= es.sentriesHoldFrom(l) {
+		closed := es.closures.Of(l)
+		closed.sentryBase, closed.sentryHeard = h.Base, es.node.Now()
+	}
+}
+
+// sentriesHoldFrom returns the lowest base that a sentry has lately shown, or else the node's own.
+func (es *Endings) sentriesHoldFrom(l *log.Log) uint64 {
+	if closed := es.closures.Of(l); closed.sentryBase != 0 && es.node.Now()-closed.sentryHeard < log.GoneAfter {
+		return min(closed.sentryBase, es.logs.Base(l))
+	}
+	return es.logs.Base(l)
+}
+
 // heeds reports whether a peer's offer is enough for the blocks of an open key. That stops no thief, but a
 // producer that has not heard of its removal.
 func (es *Endings) heeds(l *log.Log, cl *peers.Claim) bool {
@@ -136,8 +158,12 @@ func (es *Endings) reviewShown() {
 	es.shown = nil
 }
 
-// SeekEnd follows what peers hold of an open key.
+// SeekEnd follows what peers hold of an open key. Once time has sealed a retired one, streams get a gap for the blocks
+// below its end that cannot be had, as the store sees to under a list's seal.
 func (es *Endings) SeekEnd(l *log.Log) {
+	if leases := es.node.Store.Leases; l.Retired != nil && es.Sealed(l) && l.Through+1 < l.Retired[0].Seq && !leases.FetchedOnRequest(l.Key, l.Through+1) {
+		leases.SetEvictedElsewhere(l.Key, l.Retired[0].Seq-1)
+	}
 	if !l.Former || es.Sealed(l) {
 		return
 	}
@@ -169,13 +195,46 @@ func (es *Endings) LastTaken(l *log.Log) uint64 {
 		return l.Retired[0].Seq
 	}
 	last := l.Top
-	if agreed := es.agreement.held[l.Key]; len(agreed) > 0 {
+	if agreed := es.agreedEnds(l); len(agreed) > 0 {
 		last = max(last, agreed[0].Seq)
 	}
 	if es.Sealed(l) {
 		return last
 	}
 	return max(last, es.closures.Of(l).end)
+}
+
+// agreedEnds returns the ends that most trusted nodes hold. Those of a key that a list has sealed may be a thief's.
+func (es *Endings) agreedEnds(l *log.Log) []network.Retired {
+	if l.Sealed {
+		return nil
+	}
+	return es.agreement.held[l.Key]
+}
+
+// Ceiling returns the highest number for which peers are asked. What they offer raises LastTaken only for an open key with no named end.
+func (es *Endings) Ceiling(l *log.Log) uint64 {
+	if l.Retired == nil && !es.Sealed(l) {
+		return log.MaxSeq
+	}
+	return es.LastTaken(l)
+}
+
+// Changed returns when the node may last have come to need other blocks of a sealed key.
+func (es *Endings) Changed(l *log.Log) env.Time { return max(l.Changed, es.proofOf(l).changed) }
+
+// Whole reports whether the node has a body for each number of a closed history, and the way down from each named end to its base.
+func (es *Endings) Whole(l *log.Log) bool {
+	s := es.node.Store
+	if l.Through < es.LastTaken(l) || s.FirstWithoutBody(l.Key, l.Base) != 0 {
+		return false
+	}
+	broken := func(end network.Retired) bool {
+		return end.Seq >= l.Base && !slices.ContainsFunc(s.Versions(l.Key, end.Seq), func(top *block.Header) bool {
+			return end.Names(top) && slices.ContainsFunc(s.Versions(l.Key, l.Base), func(first *block.Header) bool { return s.DescendsFrom(top, first) })
+		})
+	}
+	return !slices.ContainsFunc(l.Retired, broken) && (l.Retired != nil || l.Unlinked == log.Print{})
 }
 
 // Ends reports whether the lists name h as the end of a branch.

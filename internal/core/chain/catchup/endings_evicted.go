@@ -22,8 +22,8 @@ type eviction struct {
 	noted env.Time
 }
 
-// NoteEviction keeps a chosen peer's head that holds no block of a closed history, and knows of more than this node does.
-func (es *Endings) NoteEviction(l *log.Log, r *peers.Row, h wire.Head) {
+// noteEviction keeps a chosen peer's head that holds no block of a closed history, and knows of more than this node does.
+func (es *Endings) noteEviction(l *log.Log, r *peers.Row, h wire.Head) {
 	last := h.Top
 	if len(l.Retired) > 0 {
 		last = min(last, l.Retired[0].Seq)

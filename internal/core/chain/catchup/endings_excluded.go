@@ -78,15 +78,19 @@ func (es *Endings) NoteExcluded(l *log.Log, from *peer.Peer, entries []wire.Entr
 	}
 }
 
-// SeekExcluded asks a peer for its last header of a key that has left this node's lists, if that may be excluded.
-// Such a key has no claims, which would bring the header. The peer may still list it.
+// SeekExcluded asks a peer for its last header of a key that has left this node's producers, if that may be excluded.
+// No claim brings a header beyond the Ceiling, and an unlisted key has none. The peer may still list it.
 func (es *Endings) SeekExcluded(r *peers.Row, h wire.Head) {
 	l := es.logs.Find(h.Producer)
 	if key, found := es.dropped[h.Producer]; l == nil && found {
 		l = es.logs.Open(key)
 	}
-	if l != nil && h.Start <= h.Through && es.wouldExclude(l, h.Through) {
-		es.heads.RequestHeaders(l, r.Peer, 0, []wire.Span{{First: h.Through, Last: h.Through}}, false)
+	last := h.Through
+	if h.Gapped {
+		last = h.Top
+	}
+	if l != nil && h.Start <= last && (l.Unlisted || last > es.Ceiling(l)) && es.wouldExclude(l, last) {
+		es.heads.RequestHeaders(l, r.Peer, 0, []wire.Span{{First: last, Last: last}}, false)
 	}
 }
 

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -14,8 +15,9 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// A sealed key's block is taken if a hash names it: an end in the lists, the node's latest header if they have none, an end
-// that most trusted nodes hold, a read by hash, or a held or named successor.
+// A sealed key's block is taken if a hash names it: a named end, the node's latest header if there is none, a read by hash,
+// a named successor, or a held one that no seal rules out. Where only time has sealed the key, so does an end that most trusted nodes hold.
+// A name with a lineage also proves that block's parent, so one missing header does not end the way down.
 // Bodies are fetched from the bottom up. So the node first walks down the
 // headers, with each peer that offers a block as a guide.
 
@@ -41,14 +43,21 @@ func (k link) names(h *block.Header) bool {
 	return h.Seq == k.seq && (&block.Header{Prev: k.hash, Parent: k.lineage.Short, ParentTail: k.lineage.Tail}).Follows(h)
 }
 
+// leadsTo reports whether a header is the named block's, or its parent's.
+func (k link) leadsTo(h *block.Header) bool {
+	return k.names(h) || h.Seq+1 == k.seq && h.IsParentOf(k.hash, k.lineage)
+}
+
 // proof is the walk down one history.
 type proof struct {
 	roots    []link
 	links    map[uint64][]link // the ancestors of the roots, as far as they are known
 	frontier []link            // those of both whose headers are yet to come
+	reached  []link            // the latest to leave the frontier because their blocks were held
 	read     []link            // by the application
 	guides   []*guide
-	advanced env.Time // when the walk last got further
+	advanced env.Time // when the walk last got further, or began
+	changed  env.Time // when it last came to name other blocks
 }
 
 // guide is a peer that has listed a block which nothing names yet.
@@ -65,18 +74,14 @@ type guide struct {
 func (es *Endings) Name(l *log.Log, seq uint64, hash ident.Hash) {
 	if k := (link{seq: seq, hash: hash}); l.Closed() && !slices.Contains(es.closures.Of(l).proof.read, k) {
 		p := &es.closures.Of(l).proof
-		p.read = env.AppendLatest(p.read, log.MaxTracked, k)
+		p.read, p.changed = env.AppendLatest(p.read, log.MaxTracked, k), es.node.Now()
 	}
 }
 
 // proofOf returns a history's walk, which begins again if the lists have withdrawn one of its roots.
 func (es *Endings) proofOf(l *log.Log) *proof {
 	var roots []link
-	ends := l.Retired
-	if !l.Sealed || len(ends) == 0 {
-		ends = slices.Concat(ends, es.agreement.held[l.Key])
-	}
-	for _, r := range ends {
+	for _, r := range slices.Concat(l.Retired, es.agreedEnds(l)) {
 		roots = append(roots, link{r.Seq, r.Hash, block.LongLineage{Short: block.Ref(r.Lineage)}})
 	}
 	if h := es.logs.Latest(l); h != nil && len(l.Retired) == 0 {
@@ -84,16 +89,50 @@ func (es *Endings) proofOf(l *log.Log) *proof {
 	}
 	p := &es.closures.Of(l).proof
 	if !slices.Equal(roots, p.roots) {
-		p.roots, p.links, p.frontier = roots, nil, slices.Clone(roots)
+		p.roots, p.changed = roots, es.node.Now()
+		p.restart()
 	}
 	return p
 }
 
-// linked reports whether a header is an ancestor of a root or of a held block, or is a root itself.
+// restart forgets all that the walk has found below its roots.
+func (p *proof) restart() { p.links, p.frontier, p.reached = nil, slices.Clone(p.roots), nil }
+
+// linksTo yields the links that make a header a root, or an ancestor of a root or of a held block.
+func (es *Endings) linksTo(l *log.Log, p *proof, h *block.Header) iter.Seq[link] {
+	return func(yield func(link) bool) {
+		for _, k := range slices.Concat(p.roots, p.links[h.Seq], p.links[h.Seq+1]) {
+			if k.leadsTo(h) && !yield(k) {
+				return
+			}
+		}
+		for _, later := range es.node.Store.Between(l.Key, h.Seq+1, min(h.Seq, log.MaxSeq)+2) {
+			if k := parentOf(later); k.leadsTo(h) && es.withinSeal(l, p, later) && !yield(k) {
+				return
+			}
+		}
+	}
+}
+
+// withinSeal reports whether a held header may name its parent. Once a seal names ends, only their ancestors do:
+// the node may have saved a thief's blocks before.
+func (es *Endings) withinSeal(l *log.Log, p *proof, held *block.Header) bool {
+	if !l.Sealed || l.Retired == nil {
+		return true
+	}
+	return slices.ContainsFunc(slices.Concat(p.roots, p.frontier, p.reached), func(k link) bool {
+		return k.seq >= held.Seq && slices.ContainsFunc(es.node.Store.Between(l.Key, k.seq-1, k.seq), func(top *block.Header) bool {
+			return k.leadsTo(top) && es.node.Store.DescendsFrom(top, held)
+		})
+	})
+}
+
+// linked reports whether there is any such link.
 func (es *Endings) linked(l *log.Log, p *proof, h *block.Header) bool {
-	names := func(k link) bool { return k.names(h) }
-	return slices.ContainsFunc(p.roots, names) || slices.ContainsFunc(p.links[h.Seq], names) ||
-		slices.ContainsFunc(es.node.Store.Versions(l.Key, h.Seq+1), func(next *block.Header) bool { return next.Follows(h) })
+	for range es.linksTo(l, p, h) {
+		return true
+	}
+	return false
 }
 
 // named reports whether a hash names a header.
@@ -108,16 +147,19 @@ func (es *Endings) proven(l *log.Log, h *block.Header) bool {
 	switch {
 	case s.Judged(h):
 		return true // it is held, or was until it was found damaged
-	case es.node.Table.BehindSentries() && h.Seq < es.logs.Base(l):
+	case es.node.Table.BehindSentries() && h.Seq < es.sentriesHoldFrom(l):
 		return true // a sentry fetches those one by one for a stream, and has none of the headers above
 	case s.Find(l.Key, h.Seq, h.Hash) == nil:
 		return es.named(l, h)
 	}
-	// No hash covers a label. So a body comes again only as part of another history, which none of its held headers is.
-	p := es.proofOf(l)
-	held := s.Versions(l.Key, h.Seq)
-	needs := func(k link) bool { return k.names(h) && !slices.ContainsFunc(held, k.names) }
-	return slices.ContainsFunc(p.roots, needs) || slices.ContainsFunc(p.links[h.Seq], needs) || h.NeededBy(s.Versions(l.Key, h.Seq+1), held)
+	// No hash covers a label. So a body comes again only as part of another history, or if the node has rejected it under each label so far.
+	accepted := slices.DeleteFunc(s.Versions(l.Key, h.Seq), s.Rejected)
+	for k := range es.linksTo(l, es.proofOf(l), h) {
+		if !slices.ContainsFunc(accepted, k.leadsTo) {
+			return true
+		}
+	}
+	return false
 }
 
 // Prove takes one datagram of the headers that a peer has listed, and reports whether the walk has got further.
@@ -147,7 +189,7 @@ func (es *Endings) Prove(l *log.Log, from *peer.Peer, m *wire.Headers) (further 
 		g = es.addGuide(l, p, from)
 	}
 	if further {
-		p.advanced = now
+		p.advanced, p.changed = now, now
 	}
 	if g == nil {
 		return further
@@ -216,7 +258,13 @@ func (es *Endings) knownAbove(l *log.Log, p *proof, seq uint64) uint64 {
 // The highest come first, since an answer may be cut short.
 func (es *Endings) askDown(l *log.Log, g *guide, also uint64) {
 	p, lowest := es.proofOf(l), es.logs.LowestNeeded(l)
-	p.frontier = slices.DeleteFunc(p.frontier, func(k link) bool { return slices.ContainsFunc(es.node.Store.Versions(l.Key, k.seq), k.names) })
+	p.frontier = slices.DeleteFunc(p.frontier, func(k link) bool {
+		held := slices.ContainsFunc(es.node.Store.Versions(l.Key, k.seq), k.names)
+		if held {
+			p.reached = env.AppendLatest(p.reached, log.MaxEntries, k)
+		}
+		return held
+	})
 	tops := []uint64{also}
 	for _, k := range p.frontier {
 		tops = append(tops, k.seq)
@@ -292,15 +340,37 @@ func (es *Endings) reviewProofs() {
 			p.guides = slices.DeleteFunc(p.guides, es.idle)
 		}
 		if len(p.guides) == 0 && l.Below == 0 && l.Through >= es.LastTaken(l) {
-			p.roots, p.links, p.frontier = nil, nil, nil
+			p.restart()
 		}
 		return len(p.guides) == 0
 	})
 }
 
-// Unprovable reports whether a sealed key's block is not taken, and its holder has had its time to show a way down to it.
+// Unnamed reports whether a block is not taken because its key is sealed.
+func (es *Endings) Unnamed(l *log.Log, h *block.Header) bool {
+	return es.Sealed(l) && !l.Unlisted && !es.Permits(l, h)
+}
+
+// UnnamedThrough returns the number through which no hash names a block above first. It reports whether the walk has had its time.
+func (es *Endings) UnnamedThrough(l *log.Log, first uint64) (last uint64, settled bool) {
+	p := es.proofOf(l)
+	last = log.MaxSeq
+	for _, k := range p.roots {
+		if k.seq > first {
+			last = min(last, k.seq-1)
+		}
+	}
+	for seq := range p.links {
+		if seq > first {
+			last = min(last, seq-1)
+		}
+	}
+	return last, es.node.Now()-p.advanced >= log.GoneAfter
+}
+
+// Unprovable reports whether a block is Unnamed, and its holder has had its time to show a way down to it.
 func (es *Endings) Unprovable(l *log.Log, from *peer.Peer, h *block.Header) bool {
-	if !es.Sealed(l) || l.Unlisted || es.Permits(l, h) {
+	if !es.Unnamed(l, h) {
 		return false
 	}
 	p := &es.closures.Of(l).proof

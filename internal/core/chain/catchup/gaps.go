@@ -116,7 +116,7 @@ func (q *inquiry) gone(now env.Time) bool {
 // gapSearch asks every peer about a hole that a stream waits at. Heads cannot settle that: they
 // leave out blocks that lie below a hole.
 //
-// Invariant: hole.Last only falls, and lies below every later block that a peer has named.
+// Invariant: hole.Last only falls, and lies below every later block that a peer has named and that the node may take.
 type gapSearch struct {
 	hole store.Hole
 	// began is when the first peers were asked. Until then inquiries is nil.
@@ -128,6 +128,8 @@ type gapSearch struct {
 	// decided is when the answers first made a gap, or zero. The blocks may have moved to a peer since it said no, from
 	// one that was waited for, so only answers from then on count.
 	decided env.Time
+	// unnamed says that a peer has offered a block of a sealed key that no hash names. It may hold later ones that a hash does.
+	unnamed bool
 	// wide says that no peer had the blocks, so each is asked to look among its own contacts.
 	wide bool
 	// archives is what the last lookup has found, at archivesAt. That is zero before the first, and Never during one.
@@ -219,6 +221,13 @@ func (gs *Gaps) reviewGap(l *log.Log, s *gapSearch) {
 	gs.inquire(l, s)
 	if gs.lookUpArchives(s) != nil || !gs.nobodySupplies(l, s, lapsed) || gs.awaitsDisk(l, first, s.hole.Last) || gs.node.AwaitsPrivatePeer() {
 		return
+	}
+	if s.unnamed {
+		last, settled := gs.endings.UnnamedThrough(l, first)
+		if !settled {
+			return
+		}
+		s.hole.Last = min(s.hole.Last, last)
 	}
 	s.decided = cmp.Or(s.decided, gs.node.Now())
 	outdated := s.decided - log.TickEvery
@@ -415,22 +424,28 @@ func (gs *Gaps) noteReply(l *log.Log, s *gapSearch, q *inquiry, m *wire.Headers)
 	}
 	// A block that this node does not take is not gone either. One that the peer has passed is, once no holder can be found.
 	usable := !lowest.Bare && !gs.endings.Unprovable(l, q.peer, h) && (!lowest.Passed || !gs.wants.SoughtInVain(l, h.Seq, log.StaleAfter))
-	q.unanswered = 0
+	unnamed := !lowest.Bare && gs.endings.Unnamed(l, h)
+	q.unanswered, s.unnamed = 0, s.unnamed || unnamed
+	endHoleAt := func(last uint64) {
+		if !unnamed {
+			s.hole.Last = min(s.hole.Last, last)
+		}
+	}
 	switch {
 	case h.Seq == s.hole.First && usable:
 		if q.reply != holds {
 			s.decided = 0
 		}
 		q.reply = holds
-		s.hole.Last = h.Seq // should it fail to deliver, the next block is a new question
+		endHoleAt(h.Seq) // should it fail to deliver, the next block is a new question
 	case h.Seq == s.hole.First:
 		q.reply = lacks
 		if len(m.Entries) > 1 || !m.End {
-			s.hole.Last = h.Seq // it has later blocks
+			endHoleAt(h.Seq) // it has later blocks
 		}
 	default:
 		if usable {
-			s.hole.Last = min(s.hole.Last, h.Seq-1)
+			endHoleAt(h.Seq - 1)
 		}
 		gs.narrow(q, min(s.hole.Last, h.Seq-1))
 	}

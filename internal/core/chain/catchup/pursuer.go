@@ -3,6 +3,7 @@ package catchup
 import (
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -13,6 +14,7 @@ type Pursuer struct {
 	wants   *Wants
 	bases   *Bases
 
+	rests    peer.Slot[map[*log.Log]rest]
 	pursuits log.Slot[pursuit]
 	relayed  []*Relayed
 	turn     int // where among the claimed producers the next review begins

@@ -35,7 +35,7 @@ func (pu *Pursuer) NoteHead(l *log.Log, r *peers.Row, h wire.Head, aim bool) {
 		}
 	} else {
 		cl = &peers.Claim{Head: h, Row: r, Agreed: r.AsOf, Served: pu.node.Now()}
-		if !pu.lacks(l, cl, h.Top) || !pu.heads.AddClaim(l, cl) {
+		if pu.resting(l, cl) || !pu.lacks(l, cl, h.Top) || !pu.heads.AddClaim(l, cl) {
 			return
 		}
 	}
@@ -72,6 +72,7 @@ func (pu *Pursuer) NoteHead(l *log.Log, r *peers.Row, h wire.Head, aim bool) {
 // toList returns what the peer may have up to a number that the node needs and knows no holder of.
 func (pu *Pursuer) toList(l *log.Log, cl *peers.Claim, last uint64) (spans []wire.Span, forks bool) {
 	first := pu.heads.First(cl)
+	last = min(last, pu.endings.Ceiling(l))
 	if cl.Through == l.Through && l.Below == 0 {
 		first = l.Through + 2 // the peer has the same hole
 	}
@@ -103,6 +104,9 @@ func (pu *Pursuer) toList(l *log.Log, cl *peers.Claim, last uint64) (spans []wir
 
 // lacks reports whether the peer may have something up to a number that this node needs.
 func (pu *Pursuer) lacks(l *log.Log, cl *peers.Claim, last uint64) bool {
+	if l.Retired != nil || pu.heads.First(cl) <= l.Through+1 { // otherwise the claim may yet move the base
+		last = min(last, pu.endings.Ceiling(l))
+	}
 	if l.Through < min(last, cl.Through) || pu.wants.Owes(l, 0, min(last, cl.Last())) {
 		return true
 	}
@@ -124,7 +128,7 @@ func (pu *Pursuer) listing(l *log.Log, chosen bool) int {
 // pursue asks a claim's peer for headers if it is time to, and reports whether it did.
 func (pu *Pursuer) pursue(l *log.Log, cl *peers.Claim) bool {
 	now, p := pu.node.Now(), cl.Row.Peer
-	if !cl.Idle(now) || cl.Expired() && cl.Asked >= cl.Row.Heard {
+	if !cl.Idle(now) || cl.Expired() && cl.Asked >= cl.Row.Heard || pu.resting(l, cl) {
 		return false
 	}
 	spans, forks := pu.toList(l, cl, cl.Top)
@@ -136,6 +140,7 @@ func (pu *Pursuer) pursue(l *log.Log, cl *peers.Claim) bool {
 	} else if pu.bases.PutsOff(l, cl) {
 		return false
 	}
+	spans = slices.Concat(pu.bases.UnreachedToShow(l, cl), spans[:min(len(spans), log.MaxSpans-1)])
 	if len(spans) == 0 && !forks {
 		if next := l.Through + 1; next <= cl.Through && !pu.wants.Owes(l, next, next) && pu.heads.First(cl) <= next {
 			pu.strike(l, cl, peers.EmptyStrikes, true) // there is nothing to ask for that this node would take
@@ -145,9 +150,9 @@ func (pu *Pursuer) pursue(l *log.Log, cl *peers.Claim) bool {
 	if !pu.node.Asker.HasRoom(p) || !cl.Row.MayList(now) {
 		return false
 	}
-	if cl.Start <= cl.Last() {
-		pu.heads.RequestHeaders(l, p, 0, pu.wants.Newest(l, p, pu.bases.Spared(l), cl.Last()), false)
-		pu.heads.RequestHeaders(l, p, 0, pu.wants.Survey(l, p, cl.Last()), false)
+	if last := min(cl.Last(), pu.endings.Ceiling(l)); cl.Start <= last {
+		pu.heads.RequestHeaders(l, p, 0, pu.wants.Newest(l, p, pu.bases.Spared(l), last), false)
+		pu.heads.RequestHeaders(l, p, 0, pu.wants.Survey(l, p, last), false)
 	}
 	if cl.Ahead = nil; cl.Fruitful && len(spans) > 0 && spans[0].First >= l.Base {
 		pu.listAhead(l, cl, spans[0].First)
@@ -201,6 +206,9 @@ func (pu *Pursuer) strike(l *log.Log, cl *peers.Claim, strikes int, empty bool) 
 		cl.Strikes += strikes
 		cl.Empties += log.One(empty)
 		pu.noteJudging(l, cl)
+		if empty {
+			pu.noteEmpty(l, cl)
+		}
 	}
 }
 

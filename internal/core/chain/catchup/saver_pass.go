@@ -57,15 +57,29 @@ type publication struct {
 	born env.Time
 }
 
+// PassEnds passes the named ends that the node has rejected, as far as it remembers them. No block follows an end,
+// and other nodes need its header for their way down.
+func (ws *Wants) PassEnds() {
+	for _, end := range ws.node.Network.Retired {
+		if l := ws.logs.Find(wire.ProducerOf(end.Key)); l != nil && l.Key == end.Key {
+			ws.passFrom(l, end.Names)
+		}
+	}
+}
+
 // passBelow passes the rejected blocks that a saved one descends from, as far as the node remembers them.
-func (ws *Wants) passBelow(l *log.Log, h *block.Header) {
+func (ws *Wants) passBelow(l *log.Log, h *block.Header) { ws.passFrom(l, h.Follows) }
+
+// passFrom passes a remembered rejected block that matches, and then those that it descends from.
+func (ws *Wants) passFrom(l *log.Log, matches func(*block.Header) bool) {
 	for {
 		rejected, times := ws.validation.rejected[l.Key], ws.backlogs.Of(l).rejectedAt
-		i := slices.IndexFunc(rejected, h.Follows)
+		i := slices.IndexFunc(rejected, matches)
 		if i < 0 {
 			return
 		}
-		h = rejected[i]
+		h := rejected[i]
+		matches = h.Follows
 		ref := h.Ref()
 		at := slices.IndexFunc(times, func(r publication) bool { return r.ref == ref })
 		if at < 0 || ws.byRef[ref] != nil || ws.node.Store.Has(h) {

@@ -74,7 +74,7 @@ func (sr *Server) list(to *peer.Peer, m *wire.List, limit int) (entries []wire.E
 	if l == nil {
 		return nil
 	}
-	latest, omitted := sr.logs.Latest(l), 0
+	latest, witness, omitted := sr.logs.Latest(l), sr.node.Store.Witness(l.Key), 0
 	for _, s := range m.Spans {
 		for seq := s.First; seq <= min(s.Last, l.Top) && len(entries) < limit && omitted < MaxNeeds; seq++ {
 			held, found := sr.node.Store.RangeFrom(l.Key, seq)
@@ -99,6 +99,9 @@ func (sr *Server) list(to *peer.Peer, m *wire.List, limit int) (entries []wire.E
 		}
 		if latest != nil && s.First <= latest.Seq && latest.Seq <= s.Last && len(sr.node.Store.Versions(l.Key, latest.Seq)) == 0 {
 			entries, latest = append(entries, wire.Entry{Header: *latest, Bare: true}), nil
+		}
+		if witness != nil && !m.Search && s.First <= l.Base && l.Base <= s.Last && l.Through < l.Base && witness.Seq >= l.Through {
+			entries, witness = append(entries, wire.Entry{Header: *witness, Bare: true}), nil // the asker's base needs a header too
 		}
 	}
 	return entries[:min(len(entries), limit)]

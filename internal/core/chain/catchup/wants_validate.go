@@ -135,12 +135,12 @@ func (ws *Wants) reconsider() {
 }
 
 // needsRejected reports whether a block is taken even if the application rejects it. It is once a later number is
-// held: streams cannot pass it otherwise, and nodes without a judge may have confirmed it.
+// held: streams cannot pass it otherwise, and nodes without a judge may have confirmed it. So is a named end, which none follows.
 // Below the base a stream's blocks are listed in order, so there the end of one listing stands for the later number.
 func (ws *Wants) needsRejected(h *block.Header) bool {
 	_, laterHeld := ws.node.Store.RangeFrom(h.Producer, h.Seq+1)
 	l := ws.logs.Of(h.Producer)
-	return laterHeld || l != nil && l.Below != 0 && h.Seq+1 >= l.Below+log.MaxEntries && h.Seq+1 < l.Base
+	return laterHeld || l != nil && (ws.endings.Ends(l, h) || l.Below != 0 && h.Seq+1 >= l.Below+log.MaxEntries && h.Seq+1 < l.Base)
 }
 
 // DefersOwed reports whether the application puts off a block that peers serve.

@@ -49,6 +49,7 @@ type Log struct {
 	settled  rise   // as of SettleTime ago, once the rises since are taken in
 	rises    []rise
 	Grew     env.Time // when a block last extended through, or zero
+	Changed  env.Time // when its part in a digest last did
 
 	// These count already, and are not on disk yet.
 	NewBase     *store.Position
@@ -164,6 +165,9 @@ func (ls *Set) Refresh(l *Log) {
 	sum := sums{state, state}
 	if l.Closed() && l.Below == 0 && ls.node.Store.Count(l.Key) == 0 {
 		sum.usual = Print{}
+	}
+	if sum != l.sum {
+		l.Changed = ls.node.Now()
 	}
 	ls.setSum(l, sum)
 }

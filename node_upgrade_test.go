@@ -240,7 +240,7 @@ func forkedRelay(t *testing.T, dir string) *nodetest.Member {
 		must(t, os.CopyFS(m.Config.DataDir, os.DirFS(filepath.Join(dir, folder))))
 		must(t, os.Chmod(filepath.Join(m.Config.DataDir, datadir.KeyFile), 0o600))
 	}
-	relay.OnlyTo = producer.Config.Listen // the ports that it remembers may be anybody's by now
+	relay.SendOnlyTo(producer.Config.Listen) // the ports that it remembers may be anybody's by now
 	net.StartAll()
 	producer.MustPublish([]byte("new"))
 	return relay

@@ -134,6 +134,63 @@ func TestARunningNodeLosesUDPAndGetsItBack(t *testing.T) {
 	}
 }
 
+func TestASiteThatLosesUDPGoesOnOverTCP(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		inside int
+		outage time.Duration // of TCP too, in which they evict all outside
+	}{{10, 0}, {2, 40 * time.Second}} {
+		nodetest.Virtual(t, func(t *testing.T) {
+			members := autoNet(t, 10+c.inside).StartAll()
+			outside, site := members[:10], members[10:]
+			time.Sleep(time.Minute)
+			var neighbours []string
+			for _, m := range site {
+				neighbours = append(neighbours, m.Config.Listen)
+			}
+			for _, m := range site {
+				m.SendOnlyTo(neighbours...)
+				m.NoCalls.Store(true)
+			}
+			for _, m := range outside {
+				m.NoCalls.Store(true)
+			}
+			time.Sleep(c.outage)
+			for _, m := range site {
+				m.NoCalls.Store(false)
+			}
+			id := outside[0].MustPublish([]byte("from outside"))
+			time.Sleep(30 * time.Second)
+			for _, m := range site {
+				if _, err := m.Fetch(id); err != nil {
+					t.Errorf("one of %d nodes inside says %v, and has %+v", c.inside, err, statusOf(t, m).Peers)
+				}
+			}
+		})
+	}
+}
+
+func TestARelayThatIsBackOnUDPIsReachableAgain(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		members := autoNet(t, 6).StartAll()
+		time.Sleep(time.Minute)
+		i := slices.IndexFunc(members[3:], func(m *nodetest.Member) bool { return statusOf(t, m).Peers.Reach == "reachable" })
+		if i < 0 {
+			t.Fatal("only bootstrap nodes are reachable")
+		}
+		relay := members[3+i]
+		cutOff(relay, true)
+		awaitTransport(t, relay, larkcast.TransportTCP, 40*time.Second)
+		cutOff(relay, false)
+		awaitTransport(t, relay, larkcast.TransportUDP, 20*time.Second)
+		time.Sleep(15 * time.Second)
+		if reach := statusOf(t, relay).Peers.Reach; reach != "reachable" {
+			t.Errorf("its reach is %s", reach)
+		}
+	})
+}
+
 // A node that has called the office by TCP tries UDP only every 10 s. At most every second try may go there.
 func TestAPeerWithoutUDPDoesNotUseUpTheTries(t *testing.T) {
 	t.Parallel()
@@ -169,7 +226,7 @@ func TestUDPThatReachesOnePeerIsKeptForThatPeer(t *testing.T) {
 		net := autoNet(t, 6)
 		office, near := net.Members[5], net.Members[1]
 		near.Config.Transport = larkcast.TransportUDP // like an earlier release
-		office.OnlyTo = near.Config.Listen
+		office.SendOnlyTo(near.Config.Listen)
 		net.StartAll()
 		awaitStatus(t, office, "all peers", func(s larkcast.Status) bool { return s.Peers.Connected == 5 && s.Peers.OverTCP == 4 })
 		takesPart(t, office, near)

@@ -20,6 +20,9 @@ const (
 	stallLimit = 10 * time.Second
 	// dialLimit allows for two lost SYNs. After a failure, an address gets no call for redialPause.
 	dialLimit, redialPause = 4 * time.Second, time.Second / 2
+	// A call that has been silent for helloPatience since a handshake's datagram is made anew for the next. A proxy takes the
+	// bytes for a dead machine, and the kernel notices a lost flow only after stallLimit.
+	helloPatience = time.Second
 	// farewell is how long Close waits for the queues.
 	farewell = 100 * time.Millisecond
 )
@@ -36,6 +39,9 @@ type conn struct {
 	began time.Time
 	heard time.Time // the last datagram
 	used  time.Time // when this node last sent in a session on it, or zero
+	// asked is when the first handshake's datagram since heard was handed to the open connection, or zero.
+	asked time.Time
+	named bool // see wire.Datagram
 
 	queue   queue
 	greeted bool // the greeting has been written
@@ -108,6 +114,11 @@ func (s *Socket) connected(c *conn, link net.Conn) {
 		return
 	}
 	s.startWriting(c)
+}
+
+// ignoresHellos reports whether this node's call has left a handshake unanswered for too long.
+func (c *conn) ignoresHellos(now time.Time) bool {
+	return c.pool == dialed && !c.asked.IsZero() && now.Sub(c.asked) >= helloPatience
 }
 
 // deadline returns when the connection is of no more use, unless something is sent or heard.

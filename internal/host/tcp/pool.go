@@ -55,7 +55,7 @@ func (s *Socket) admit(c *conn, kind poolKind) {
 	case kind == strangers && len(p) > s.limits.Strangers:
 		evicted, _ = p.ofLargestSubnet() // it has had the longest to shake hands
 	case kind == callers && len(p) > s.limits.Callers:
-		_, evicted = p.ofLargestSubnet() // so that a crowd cannot unseat those that were served before it came
+		_, evicted = p.unnamed().ofLargestSubnet() // so that a crowd cannot unseat those that were served before it came
 	case kind == dialed && len(p) > s.limits.Dialed:
 		evicted = slices.MinFunc(p[:len(p)-1], func(a, b *conn) int { return a.deadline().Compare(b.deadline()) })
 	default:
@@ -63,6 +63,14 @@ func (s *Socket) admit(c *conn, kind poolKind) {
 	}
 	s.stats.Evicted++
 	s.remove(evicted)
+}
+
+// unnamed returns the connections of peers whom the operator has not named, or all if there are none.
+func (p pool) unnamed() pool {
+	if others := slices.DeleteFunc(slices.Clone(p), func(c *conn) bool { return c.named }); len(others) > 0 {
+		return others
+	}
+	return p
 }
 
 // ofLargestSubnet returns the first and the last of the connections whose subnets have the most.

@@ -80,14 +80,20 @@ func (s *Socket) enqueue(batch []wire.Datagram) {
 	defer s.mu.Unlock()
 	for i := range batch {
 		d := &batch[i]
-		c := s.conns[d.Addr]
+		c, isData := s.conns[d.Addr], session.IsData(d.Bytes)
+		if c != nil && !isData && c.ignoresHellos(now) {
+			s.remove(c)
+			c = nil
+		}
 		if c == nil && !wire.IsTCPCaller(d.Addr) && s.life.Err() == nil {
 			c = s.dial(d.Addr)
 		}
-		if c != nil && session.IsData(d.Bytes) {
-			if c.used = now; c.pool == strangers {
+		if c != nil && isData {
+			if c.used, c.named = now, c.named || d.Named; c.pool == strangers {
 				s.admit(c, callers)
 			}
+		} else if c != nil && c.link != nil && c.asked.IsZero() {
+			c.asked = now
 		}
 		if c == nil || c.removed {
 			s.stats.NoConnection++

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -82,6 +84,8 @@ func (s *Socket) Serve() error {
 	if err != nil {
 		return err
 	}
+	// An evicted connection is closed in the background. The next is accepted only once its descriptor is free.
+	l = netutil.LimitListener(l, s.limits.Strangers+s.limits.Callers+1)
 	s.routines.Go(func() {
 		<-s.life.Done()
 		l.Close()

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -30,6 +31,8 @@ type rig struct {
 	port   *port
 	calls  chan net.Conn
 	dialed atomic.Int32
+	// answer, if set, takes the far end of each call that the Socket makes.
+	answer func(net.Conn)
 }
 
 type port struct {
@@ -55,8 +58,12 @@ func (l listener) Accept() (net.Conn, error) {
 
 func (r *rig) Listen(netip.AddrPort) (net.Listener, error) { return listener(r.calls), nil }
 func (r *rig) Dial(context.Context, netip.Addr, netip.AddrPort) (net.Conn, error) {
-	r.dialed.Add(1)
-	return nil, syscall.ECONNREFUSED
+	if r.dialed.Add(1); r.answer == nil {
+		return nil, syscall.ECONNREFUSED
+	}
+	near, far := net.Pipe()
+	go r.answer(far)
+	return near, nil
 }
 
 func run(t *testing.T, limits tcp.Limits, test func(*testing.T, *rig)) {
@@ -281,6 +288,73 @@ func TestDialsAreFewAndNeverToACaller(t *testing.T) {
 		}
 		if r.dialed.Load() != 5 || r.port.written != 100 {
 			t.Errorf("%d dials, and %d datagrams by UDP", r.dialed.Load(), r.port.written)
+		}
+	})
+}
+
+// A load balancer takes the bytes for a machine that has died.
+func TestACallThatAnswersNoHelloIsMadeAgain(t *testing.T) {
+	for _, answers := range []bool{false, true} {
+		run(t, roomy, func(t *testing.T, r *rig) {
+			r.answer = func(c net.Conn) {
+				_, _ = io.WriteString(c, greeting) // a failure ends the loop too
+				for far := (caller{Conn: c}); ; {
+					if b, err := far.next(); err != nil {
+						return
+					} else if answers {
+						_, _ = c.Write(frame(b))
+					}
+				}
+			}
+			far := &caller{addr: netip.MustParseAddrPort("198.51.100.1:7400")}
+			r.send(far, wire.Control, 1, 30)
+			time.Sleep(25 * time.Second)
+			for _, wait := range []time.Duration{500 * time.Millisecond, time.Second, 2 * time.Second} {
+				r.Write([]wire.Datagram{{Addr: far.addr, TCP: true, Size: 1, Bytes: []byte{1}}})
+				time.Sleep(wait)
+			}
+			if calls := r.dialed.Load(); (calls == 1) != answers {
+				t.Errorf("with answers %v, it has called %d times", answers, calls)
+			}
+		})
+	}
+}
+
+func TestAFullPortHasAPlaceForANamedPeer(t *testing.T) {
+	run(t, tcp.Limits{Strangers: 4, Callers: 2, Dialed: 1}, func(t *testing.T, r *rig) {
+		first, second, named := r.join(1, 1), r.join(2, 1), r.call(3, 1)
+		r.Write([]wire.Datagram{{Addr: named.addr, TCP: true, Named: true, Size: 1, Bytes: []byte{4}}})
+		late := r.join(3, 2)
+		if !named.open() || !first.open() || second.open() || late.open() {
+			t.Errorf("open are the named one: %v, and the others: %v, %v, %v", named.open(), first.open(), second.open(), late.open())
+		}
+	})
+}
+
+// slowToClose is a connection whose descriptor is free only a while after it is closed.
+type slowToClose struct {
+	from
+	open *atomic.Int32
+	once sync.Once
+}
+
+func (c *slowToClose) Close() error {
+	err := c.from.Close()
+	c.once.Do(func() { time.AfterFunc(time.Millisecond, func() { c.open.Add(-1) }) })
+	time.Sleep(2 * time.Millisecond)
+	return err
+}
+
+func TestABurstOfCallsTakesNoMoreDescriptorsThanTheLimits(t *testing.T) {
+	limits := tcp.Limits{Strangers: 4, Callers: 4, Dialed: 4}
+	run(t, limits, func(t *testing.T, r *rig) {
+		var open atomic.Int32
+		for port := range uint16(200) {
+			_, far := net.Pipe()
+			r.calls <- &slowToClose{from: from{far, netip.AddrPortFrom(netip.MustParseAddr("198.51.100.1"), 1000+port)}, open: &open}
+			if now := int(open.Add(1)); now > limits.Descriptors() {
+				t.Fatalf("%d connections are open", now)
+			}
 		}
 	})
 }

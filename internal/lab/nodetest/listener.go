@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -105,7 +106,8 @@ func (w *world) dialFrom(from net.Addr, address string) (net.Conn, error) {
 // connector is the TCP of nodes in virtual time.
 type connector struct {
 	*world
-	from string // the source of all its calls, or empty for a new port each time
+	from    string // the source of all its calls, or empty for a new port each time
+	blocked *atomic.Bool
 }
 
 func (c connector) Listen(at netip.AddrPort) (net.Listener, error) {
@@ -119,6 +121,9 @@ func (c connector) Listen(at netip.AddrPort) (net.Listener, error) {
 }
 
 func (c connector) Dial(_ context.Context, _ netip.Addr, to netip.AddrPort) (net.Conn, error) {
+	if c.blocked.Load() {
+		return nil, syscall.ENETUNREACH
+	}
 	if c.from != "" {
 		return c.dialFrom(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(c.from)), to.String())
 	}

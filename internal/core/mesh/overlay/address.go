@@ -81,7 +81,7 @@ func (o *Overlay) Observed() netip.AddrPort { return o.reach.endpoint.observed }
 
 // noteObserved takes a contact's report of where it sees this node.
 func (r *reachability) noteObserved(by *contact, addr netip.AddrPort) {
-	if by.calledByTCP() { // it sees the source of a connection, which says nothing of the UDP port
+	if by.TCP { // it sees an end of a connection, which says nothing of the UDP port
 		r.forgetObserved(by)
 		by.observed = netip.AddrPort{}
 		r.widen(session.ScopeOf(by.Addr))

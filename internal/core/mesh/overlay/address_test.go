@@ -28,6 +28,18 @@ func TestANodeIsDialedWhereItIsToldThatItCanBe(t *testing.T) {
 	}
 }
 
+func TestWhatCallersByTCPHaveDialedIsNotTheNodesAddress(t *testing.T) {
+	n := settledNet(t, 12)
+	node := n.nodes[0]
+	for _, c := range node.roster.items {
+		caller := *c
+		caller.TCP, caller.Addr = true, wire.TCPCaller(c.Addr)
+		if node.reach.noteObserved(&caller, netip.AddrPortFrom(node.addr.Addr(), 443)); caller.observed.IsValid() {
+			t.Fatalf("a caller's report of %v counts", caller.observed)
+		}
+	}
+}
+
 // Timing decides which networks show it.
 func TestANodeIsDialedAtItsForwardedPortThoughItsRouterAnswersFromAnother(t *testing.T) {
 	for i := range 40 {

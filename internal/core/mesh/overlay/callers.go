@@ -1,7 +1,10 @@
 package overlay
 
 import (
+	"slices"
+
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -59,6 +62,11 @@ func (cs *callers) release(c *contact) {
 		delete(cs.bySubnet, c.place.subnet)
 	}
 	c.place = place{}
+}
+
+// named reports whether the operator has named a key, as a private peer or a trusted node.
+func (o *Overlay) named(key ident.Key) bool {
+	return slices.Contains(o.privateKeys, key) || o.trustedNode(key) != nil
 }
 
 // protected reports whether a session is never closed for room.

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
@@ -37,11 +38,14 @@ type fallback struct {
 	byTCP, byUDP  int
 	aloneSince    env.Time // or env.Never
 	outvotedSince env.Time // since when most peers that have UDP answer only by TCP, or env.Never
+	partedSince   env.Time // since when half of the dialable peers are silent or lately lost, or env.Never
 	leftAt        env.Time // when the node last moved to TCP
 	udpFailed     bool     // a try of UDP has been in vain
 	trying        int      // the tries that are under way
 	pause         time.Duration
 	tryAt         env.Time
+	// sought has the addresses that seekParted is dialing.
+	sought []netip.AddrPort
 }
 
 // calledByTCP reports whether the session is on a connection that this node has made.
@@ -64,7 +68,8 @@ func (o *Overlay) chooseTransports(addr netip.AddrPort, silent time.Duration) se
 	}
 	f, c := &o.fallback, o.roster.byAddr[addr]
 	atOnce := f.byTCP > f.byUDP || o.env.Now()-aloneGrace >= f.aloneSince || c != nil && c.TCP
-	needed := f.byTCP > 0 || o.reach.onTCP || f.aloneSince != env.Never || o.dialer.isBootstrap(addr) || o.isTrustedAt(addr)
+	needed := f.byTCP > 0 || o.reach.onTCP || f.aloneSince != env.Never || o.dialer.isBootstrap(addr) || o.isTrustedAt(addr) ||
+		slices.Contains(f.sought, addr)
 	return session.Transports{UDP: true, TCP: atOnce || needed && silent >= udpGrace}
 }
 
@@ -108,6 +113,7 @@ func (o *Overlay) reviseTransport() {
 	default:
 		f.udpFailed, f.pause = false, 0
 	}
+	o.seekParted()
 	if f.outvotedSince = min(f.outvotedSince, now); open <= f.byUDP {
 		f.outvotedSince = env.Never
 	}
@@ -118,6 +124,44 @@ func (o *Overlay) reviseTransport() {
 			f.leftAt = now
 			o.onLeftUDP()
 		}
+	}
+}
+
+// seekParted tries TCP with a few of the silent and lost peers, while those are half of all that could be dialed.
+// A site that loses UDP still hears itself, so none of its nodes is deserted.
+func (o *Overlay) seekParted() {
+	f, now := &o.fallback, o.env.Now()
+	lost, silent, answering := o.dialer.lostLately(), 0, 0
+	for _, c := range o.roster.items {
+		if c.dialable() && c.Suspect() {
+			silent++
+		} else if c.dialable() {
+			answering++
+		}
+	}
+	if f.partedSince = min(f.partedSince, now); silent+len(lost) < max(1, answering) {
+		f.partedSince = env.Never
+	}
+	if now-aloneGrace < f.partedSince || o.transport.behindSentries {
+		return
+	}
+	dial := func(addr netip.AddrPort, attempts int, done func(*session.Session, error)) bool {
+		f.sought = append(f.sought, addr)
+		forget := func() {
+			f.sought = slices.DeleteFunc(f.sought, func(other netip.AddrPort) bool { return other == addr })
+		}
+		began := o.transport.sessions.Dial(addr, attempts, func(s *session.Session, err error) { forget(); done(s, err) })
+		if !began {
+			forget()
+		}
+		return began
+	}
+	if f.byTCP == 0 && f.aloneSince == env.Never { // or reviseTransport has called them
+		o.redial(hopefulRedials, dial, (*contact).Suspect)
+	}
+	if len(lost) > 0 {
+		p := lost[o.env.Rand.IntN(len(lost))]
+		dial(p.addr, session.Attempts, func(s *session.Session, err error) { o.dialer.onLostDialed(p, s, err) })
 	}
 }
 
@@ -188,13 +232,15 @@ func (r *reachability) setOnTCP(on bool) {
 		r.env.Count("moves_to_tcp")
 		r.env.Log.Warn("UDP is blocked or too slow, so the node goes on over TCP, and relays nothing")
 		r.timer.Stop()
+		r.openBeforeTCP = r.reachable()
 		r.setReach(ReachNAT)
 	} else {
 		r.env.Count("moves_to_udp")
 		r.env.Log.Info("the node is back on UDP")
 		r.setReach(ReachUnknown)
 		r.checked, r.failedOnce = false, false
-		if r.presumed || r.endpoint.configured.IsValid() {
+		// In a small network no stranger is left to prove it again. Checks that fail still end it.
+		if r.presumed || r.openBeforeTCP || r.endpoint.configured.IsValid() {
 			r.proveReachable()
 		}
 		r.timer.Reset(0)

@@ -165,9 +165,12 @@ func timedJudge[T any](calls *health.Calls, as health.Callee, judge func(context
 type timedSigner struct {
 	crypto.Signer
 	calls *health.Calls
+	watch *health.SignerWatch
 }
 
 func (s timedSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
 	defer s.calls.Ended(health.Signer, time.Now())
-	return s.Signer.Sign(random, message, options)
+	signature, err := s.Signer.Sign(random, message, options)
+	s.watch.Ended(err)
+	return signature, err
 }

@@ -53,6 +53,43 @@ func (s dawdlingSigner) Sign(random io.Reader, message []byte, options crypto.Si
 	return s.PrivateKey.Sign(random, message, options)
 }
 
+type mortalSigner struct {
+	ed25519.PrivateKey
+	down *atomic.Bool
+}
+
+func (s mortalSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	if s.down.Load() {
+		return nil, io.ErrClosedPipe
+	}
+	return s.PrivateKey.Sign(random, message, options)
+}
+
+func TestASignerThatFailsIsNamedUntilItSigns(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		var down, sound atomic.Bool
+		net := nodetest.New(t, 1)
+		keys, m := net.ListProducers(2), net.Members[0]
+		m.Config.Signers = []crypto.Signer{mortalSigner{keys[0], &down}, mortalSigner{keys[1], &sound}}
+		net.StartAll()
+		for _, failing := range []bool{true, false} {
+			down.Store(failing)
+			for range 6 {
+				for _, key := range keys {
+					_, _ = m.SubmitDraft(t.Context(), larkcast.Draft{Producer: larkcast.Key(key[32:]), Body: nodetest.Random(100)}) // the note tells
+				}
+				time.Sleep(2 * time.Second)
+			}
+			for i, key := range keys {
+				if text := noteOn(t, m, "signer_failing", larkcast.Key(key[32:]).String()); (text != "") != (failing && i == 0) {
+					t.Errorf("with the first signer down: %v, the note on signer %d is %q", failing, i, text)
+				}
+			}
+		}
+	})
+}
+
 func TestASlowApplicationIsNamedWhileItIsSlow(t *testing.T) {
 	t.Parallel()
 	nodetest.Virtual(t, func(t *testing.T) {

@@ -1,4 +1,4 @@
-# Three nodes. They read network.toml from the ConfigMap "larkcast": see docs/operations.md.
+# Five nodes. They read network.toml from the ConfigMap "larkcast": see docs/operations.md.
 apiVersion: v1
 kind: Service
 metadata:
@@ -20,7 +20,7 @@ metadata:
   name: larkcast
 spec:
   serviceName: larkcast
-  replicas: 3
+  replicas: 5 # a producer, the default three confirmations, and one that is being replaced
   # By default the second pod starts once the first is ready, and the first waits for the second.
   podManagementPolicy: Parallel
   selector:

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"go.yaml.in/yaml/v4"
+
+	"github.com/larkcast/larkcast/internal/proto/network"
 )
 
 type manifestPort struct {
@@ -39,6 +41,8 @@ type manifestSpec struct {
 	ClusterIP      string `yaml:"clusterIP"`
 	PublishUnready bool   `yaml:"publishNotReadyAddresses"`
 	Policy         string `yaml:"podManagementPolicy"`
+	Replicas       int
+	MaxUnavailable int `yaml:"maxUnavailable"`
 	Template       struct {
 		Spec struct{ Containers []manifestContainer }
 	}
@@ -68,6 +72,14 @@ func TestNothingThatBringsPodsTogetherWaitsForTheirReadiness(t *testing.T) {
 	}
 	if c := set.Template.Spec.Containers[0]; set.Policy != "Parallel" || c.Liveness != nil || c.Startup != nil {
 		t.Error("a pod that waits for its peers holds them back, or is killed")
+	}
+}
+
+func TestThePodsConfirmAPublishWhileOneIsReplaced(t *testing.T) {
+	specs := manifest(t)
+	others := specs["StatefulSet"].Replicas - specs["PodDisruptionBudget"].MaxUnavailable - 1
+	if needed := network.New("test", network.DefaultBeta, nil, nil).Confirmations; others < needed {
+		t.Errorf("a producer has %d other pods, and needs %d", others, needed)
 	}
 }
 

@@ -33,9 +33,14 @@ var callees = [numCallees]struct{ name, code, title, harm string }{
 }
 
 // Calls times the node's calls to its application. It is safe for concurrent use.
-type Calls [numCallees]struct {
-	count, slow    atomic.Uint64
-	took, slowTook atomic.Int64
+type Calls struct {
+	// Signers is set before the first call.
+	Signers []*SignerWatch
+
+	sums [numCallees]struct {
+		count, slow    atomic.Uint64
+		took, slowTook atomic.Int64
+	}
 }
 
 // CallCounts sums up the calls to one callee that have ended.
@@ -46,7 +51,7 @@ type CallCounts struct {
 
 // Ended counts a call, whatever its outcome.
 func (c *Calls) Ended(to Callee, began time.Time) {
-	sums, took := &c[to], time.Since(began)
+	sums, took := &c.sums[to], time.Since(began)
 	sums.count.Add(1)
 	sums.took.Add(int64(took))
 	if took > slowCall {
@@ -58,7 +63,7 @@ func (c *Calls) Ended(to Callee, began time.Time) {
 func (c *Calls) counts() map[string]CallCounts {
 	counts := map[string]CallCounts{}
 	for to := range numCallees {
-		sums := &c[to]
+		sums := &c.sums[to]
 		counts[callees[to].name] = CallCounts{
 			Slow: sums.slow.Load(), SlowSeconds: time.Duration(sums.slowTook.Load()).Seconds(),
 			Count: sums.count.Load(), SumSeconds: time.Duration(sums.took.Load()).Seconds(),
@@ -67,7 +72,7 @@ func (c *Calls) counts() map[string]CallCounts {
 	return counts
 }
 
-// callNotes names the callees that have been slow since an earlier report.
+// callNotes names the callees that have been slow since an earlier report, and the signers that fail.
 func callNotes(now, earlier *Report) (notes []Note) {
 	for _, callee := range callees {
 		to, from := now.Calls[callee.name], earlier.Calls[callee.name]
@@ -76,5 +81,5 @@ func callNotes(now, earlier *Report) (notes []Note) {
 				callee.title, slowCall, slow, calls, (to.SlowSeconds-from.SlowSeconds)/float64(slow), callee.harm)})
 		}
 	}
-	return notes
+	return append(notes, now.failingSigners...)
 }

@@ -72,6 +72,7 @@ type Report struct {
 	BlockLatency            Histogram
 	LateBlocks              LateBlocks
 	Calls                   map[string]CallCounts // by callee
+	failingSigners          []Note
 	Drops, Events           map[string]uint64
 	Notes                   []Note
 }
@@ -119,7 +120,7 @@ func (m *Monitor) Report() *Report {
 		class := wire.Class(i)
 		r.SentBytes[class.String()], r.QueuedBytes[class.String()] = sent, uint64(n.Core.Uplink.Backlog(class))
 	}
-	r.Calls = n.Calls.counts()
+	r.Calls, r.failingSigners = n.Calls.counts(), signerNotes(n.Calls.Signers)
 	r.Drops, r.Events = n.counts(&r.Driver)
 	r.Notes = slices.Concat(
 		diagnose(r, m.earlier(), r.Chain.Why), limitNotes(n.Core.Chain.Limited(), r.Store.Laggards),

@@ -21,12 +21,15 @@ const (
 	maxLongHeads = 16
 	// Up to maxLeaving connections beyond the limit get leavingTime to send their request, which many do before they read.
 	maxLeaving, leavingTime = 4, 2 * time.Second
+	// A client whose machine has acknowledged nothing for silenceLimit has gone. The kernel would keep its places for 15 minutes.
+	silenceLimit = 3 * heartbeat
 )
 
 // listener shares out connections and the room for long headers. A connection is a stranger until it has
 // shown the token, and a stranger holds either only until a newer connection needs it.
 type listener struct {
 	net.Listener
+	silenceLimit time.Duration
 
 	mu              sync.Mutex
 	open, longHeads slots
@@ -54,11 +57,27 @@ func (l *listener) Accept() (net.Conn, error) {
 		if evicted != nil {
 			evicted.Close() // here and now, so that its descriptor is free before the next is taken
 		}
-		if ok {
-			return c, nil
+		if !ok {
+			l.refuse(accepted)
+			continue
 		}
-		l.refuse(accepted)
+		if tcp, is := accepted.(*net.TCPConn); is {
+			l.watch(c, tcp)
+		}
+		return c, nil
 	}
+}
+
+// watch ends a connection once its client has vanished.
+func (l *listener) watch(c *conn, tcp *net.TCPConn) {
+	c.watch.Store(time.AfterFunc(l.silenceLimit/3, func() {
+		if unacknowledgedFor(tcp) >= l.silenceLimit {
+			_ = tcp.SetLinger(0) // or the kernel goes on sending
+			tcp.Close()
+		} else if !c.closed.Load() {
+			l.watch(c, tcp)
+		}
+	}))
 }
 
 // refuse answers a connection that is beyond the limit.

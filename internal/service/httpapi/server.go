@@ -42,7 +42,7 @@ func Serve(server *http.Server, l net.Listener, connections int) error {
 			c.listener.release(&c.listener.open, c)
 		}
 	}
-	return server.Serve(&listener{Listener: l, open: slots{limit: connections}, longHeads: slots{limit: maxLongHeads}})
+	return server.Serve(&listener{Listener: l, silenceLimit: silenceLimit, open: slots{limit: connections}, longHeads: slots{limit: maxLongHeads}})
 }
 
 // conn counts the bytes of a request that arrive before its handler starts.
@@ -53,11 +53,21 @@ type conn struct {
 	// These are guarded by the listener's mutex. At most one of them is ever set.
 	trusted, evicted bool
 
+	watch   atomic.Pointer[time.Timer] // of a TCP connection: see listener.watch
+	closed  atomic.Bool
 	serving atomic.Bool
 	head    atomic.Int64
 	// These belong to the goroutine that answers. While gathering, what is written goes to gathered.
 	gathering bool
 	gathered  []byte
+}
+
+func (c *conn) Close() error {
+	c.closed.Store(true)
+	if watch := c.watch.Load(); watch != nil {
+		watch.Stop()
+	}
+	return c.Conn.Close()
 }
 
 // trust keeps a request's connection from being evicted. It fails if that has happened already.

@@ -1,9 +1,12 @@
 package httpapi_test
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,6 +34,33 @@ func closeUnheard(t *testing.T, topic *larkcast.Topic) {
 	if err := topic.Close(); !errors.Is(err, larkcast.ErrUnacknowledged) {
 		t.Errorf("closing a topic whose posts nobody took gave %v", err)
 	}
+}
+
+func TestPostsThatWaitLeaveMemoryForABlock(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := nodetest.Running(t, 1)[0]
+		server := nodetest.Server(t, m.Serve())
+		post := func(path string, body []byte) (status int) {
+			if answer, err := server.Client().Post(server.URL+path, "application/json", bytes.NewReader(body)); err == nil {
+				status = answer.StatusCode
+				answer.Body.Close()
+			}
+			return status
+		}
+		var posting sync.WaitGroup
+		for range 200 {
+			batch, err := json.Marshal(map[string][][]byte{"messages": {nodetest.Random(120_000), nodetest.Random(120_000), nodetest.Random(120_000)}})
+			must(t, err)
+			posting.Go(func() { post("/v1/topics/txs/batch?subscriber=true", batch) })
+			time.Sleep(5 * time.Millisecond)
+		}
+		began := time.Now()
+		if status := post("/v1/blocks?seq=1", nodetest.Random(4<<20)); status != 200 || time.Since(began) > time.Second {
+			t.Errorf("a publish got %d after %v", status, time.Since(began))
+		}
+		posting.Wait()
+	})
 }
 
 func TestPostsOverHTTPReachAnotherNodesStream(t *testing.T) {

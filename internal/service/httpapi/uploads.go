@@ -221,6 +221,17 @@ func charge(r *http.Request, size int64) bool {
 	return u.pool.admit(u, min(size, maxCharge))
 }
 
+// chargeOf returns what a request counts for now.
+func chargeOf(r *http.Request) int64 {
+	u, counted := r.Body.(*upload)
+	if !counted {
+		return 0
+	}
+	u.pool.mu.Lock()
+	defer u.pool.mu.Unlock()
+	return u.size
+}
+
 func (p *uploads) release(u *upload) {
 	if u.passed != nil {
 		u.passed.passed -= u.size

@@ -646,6 +646,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A producer behind NAT stayed pending beside contacts that could not save](full-contacts-strand-a-nat-producer.md)
 - [A full sentry shut out its validator](full-sentry-shuts-out-its-validator.md)
 - [A sentry that could not save stopped its validator's confirmations](full-sentry-stops-confirmations.md)
+- [A full TCP port shut out the sentry's validator](full-tcp-port-shuts-out-a-validator.md)
 - [A node behind NAT stayed in every `peers` file](homes-stay-in-peers-files.md)
 - [Two nodes behind NAT stayed without a session](homes-without-a-session.md)
 - [After clocks were set back, a validator behind a restarted sentry lost every vote](lap-unknown-behind-a-restarted-sentry.md)
@@ -672,6 +673,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [During an upgrade, only the nodes with the key were polled](poll-ignores-release-peers.md)
 - [A deserted node did not call those that were named as punchable](punchable-nodes-are-never-called.md)
 - [After all nodes restarted, most relays relayed nothing for a minute](reach-unknown-after-all-restart.md)
+- [A relay that was back from TCP never relayed again](relay-back-from-tcp-stays-unknown.md)
 - [A restart forgot the only address that was left](restart-forgets-the-last-address.md)
 - [Partly fixed: members that relay nothing starve honest nodes behind NAT](riders-starve-nodes-behind-nat.md)
 - [The scouts of 16 topics used up a subnet's handshakes](scouts-use-up-a-subnets-handshakes.md)
@@ -693,8 +695,13 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A sentry that was cut off swallowed its validator's votes](sentry-votes-uncounted.md)
 - [Session keys did not come from the system's generator](session-entropy.md)
 - [A mapping that was granted for less than a minute lapsed](short-lease.md)
+- [A call by TCP was kept though nothing answered on it](silent-tcp-call-is-kept.md)
+- [A site that lost UDP never tried TCP](site-without-udp-tries-no-tcp.md)
 - [Sixteen subnets could shut a service](sixteen-subnets-shut-a-service.md)
 - [Strangers used up the budget from which a node answers its contacts](strangers-spend-answer-budget.md)
+- [Callers by TCP set a node's UDP address](tcp-callers-set-the-address.md)
+- [A burst of TCP calls took all descriptors](tcp-calls-take-all-descriptors.md)
+- [A node on TCP got no block on a path of 1,400 bytes](tcp-on-a-narrow-path.md)
 - [Requests were refused when their origin had used up its handshakes](topics-use-up-the-handshakes.md)
 - [One key on two nodes behind different sentries gave no note](twin-behind-sentries.md)
 - [Both sides of a partition had most of one bootstrap list](two-quorums-of-one-bootstrap-list.md)
@@ -820,10 +827,14 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A topic could not be left after the API had restarted](topic-outlives-its-server.md)
 - [Two restarts committed posts again](two-restarts-commit-posts-again.md)
 - [A hidden validator with a topic gave its address away](validator-with-topic-leaks-address.md)
+- [Posts that waited shut out blocks](waiting-posts-shut-out-blocks.md)
 - [Subscribers that reject or lie hid a message from the others](withholders-hide-a-message.md)
 
 ## The API, the command and operations
 
+- [A dead signer showed nowhere](dead-signer-shows-nowhere.md)
+- [The Kubernetes manifest confirmed nothing](manifest-confirms-nothing.md)
+- [Readers that had vanished kept their places](vanished-readers-keep-their-places.md)
 - [`publish --producer` with a key of zeros signed with the node's own](zero-producer-signs-with-the-nodes-key.md)
 - [Large answers took memory without a bound](answers-memory.md)
 - [All kinds of request at once outgrew the stated memory](api-memory-all-kinds.md)
@@ -898,6 +909,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [TestCrashes had no block in its freeze on an overloaded machine](crash-test-proves-nothing.md)
 - [A test dialed before both ends had the session](dial-test-waits-for-one-end.md)
 - [Eight of 2,400 fresh schedules are late or upload too much (open)](eight-fresh-schedules.md)
+- [`FuzzUnpack` failed within a minute](list-has-two-encodings.md)
 - [Schedules that were listed as not traced](open-schedules-traced.md)
 - [CometBFT's test of the retention waited twice for one pruning](retention-test-waits-twice.md)
 - [The schedules that pass only by timing, traced (partly open)](schedules-that-pass-only-by-timing.md)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -53,7 +54,7 @@ func (r *theftRun) noteSeal(n *node) {
 	}
 }
 
-// watch checks each block that a node saves, and counts the headers that it sends.
+// watch checks each block that a node saves, and counts its questions about the key.
 func (r *theftRun) watch(n *node) {
 	// A write that began before the seal cannot be called back.
 	const write = 10 * time.Millisecond
@@ -64,8 +65,8 @@ func (r *theftRun) watch(n *node) {
 		}
 	}
 	n.alter = func(m wire.Message) wire.Message {
-		if list, ok := m.(*wire.Headers); ok && list.Producer == wire.ProducerOf(r.key) {
-			r.hosts[n.index].listed += len(list.Entries)
+		if list, ok := m.(*wire.List); ok && list.Producer == wire.ProducerOf(r.key) {
+			r.hosts[n.index].asked++
 		}
 		return m
 	}
@@ -160,10 +161,11 @@ func (r *theftRun) wantDelivered(nodes ...*node) {
 		r.readers = append(slices.Clip(r.readers), r.newReader(n))
 	}
 	// A stream holds back blocks for half the grace if its node lacks the branch that the reader was on.
-	deadline := r.clock.Now() + inReachFor + grace/2
+	// Each gap takes a search of its own.
+	began := r.clock.Now()
 	for _, reader := range r.readers {
 		for reader.lacking() != nil {
-			if r.pass(time.Second); r.clock.Now() > deadline {
+			if r.pass(time.Second); r.clock.Now() > max(began, reader.lastGap)+inReachFor+grace/2 {
 				r.fail("never delivered: %s at node %d, which says %+v", describe(reader.lacking()), reader.at.index, reader.at.Status())
 			}
 		}
@@ -174,15 +176,16 @@ func (r *theftRun) wantDelivered(nodes ...*node) {
 func (r *theftRun) wantQuiet() {
 	r.pass(inReachFor)
 	for i := range r.hosts {
-		r.hosts[i].listed = 0
+		r.hosts[i].asked = 0
 	}
 	r.pass(inReachFor)
 	for _, n := range r.honest() {
 		if s := n.Status(); s.BacklogBlocks > 0 {
 			r.fail("still awaited: node %d says %+v", n.index, s)
 		}
-		if listed := r.hosts[n.index].listed; listed > len(r.signed) {
-			r.fail("never quiet: node %d has sent %d headers in %v", n.index, listed, inReachFor)
+		// One that lacks part of the history may still ask each peer again, ever more seldom.
+		if at := r.hosts[n.index]; at.sealed && at.asked > 2*len(r.nodes) {
+			r.fail("never quiet: node %d has asked %d times in %v", n.index, at.asked, inReachFor)
 		}
 	}
 }
@@ -232,8 +235,9 @@ type theftReader struct {
 	open   *stream.Follower
 	cursor stream.Cursor
 	// got has the blocks that came, and says of each whether it was accepted.
-	got  map[store.Position]bool
-	gaps []stream.Missing
+	got     map[store.Position]bool
+	gaps    []stream.Missing
+	lastGap env.Time
 }
 
 func (r *theftRun) newReader(at *node) *theftReader {
@@ -295,6 +299,7 @@ func (s *theftReader) acceptsGap(e *stream.Event) bool {
 	}
 	r.note("  a reader at node %d accepts a gap from %d to %d", s.at.index, e.Seq, e.Last)
 	s.gaps = append(s.gaps, stream.Missing{Producer: e.Producer, First: e.Seq, Last: e.Last})
+	s.lastGap = r.clock.Now()
 	return true
 }
 

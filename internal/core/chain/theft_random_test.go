@@ -63,8 +63,8 @@ type theftHost struct {
 	// sealed says that a list has sealed the key on this disk, at sealedAt.
 	sealed   bool
 	sealedAt env.Time
-	// listed counts the headers of the key that peers have sent it.
-	listed int
+	// asked counts the times that it has asked for the key's headers.
+	asked int
 }
 
 // TestSealsThroughRandomFaults removes a key in each way that the manual has. No node may save what a seal rules out,

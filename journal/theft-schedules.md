@@ -20,14 +20,14 @@ Faults are kills, power cuts, pauses, cuts, full disks, and empty, old and check
 
 ## Results on `dfdd41a6`
 
-317 of the first 400 seeds fail.
+311 of the first 400 seeds fail.
 
 | first failure | seeds |
 | --- | --- |
-| Headers are fetched without end | 223 |
-| A block is saved past a seal | 36 |
-| A confirmed block never comes, and no gap names it | 31 |
-| A new node is ready without a confirmed block | 27 |
+| Headers are fetched without end | 224 |
+| A block is saved past a seal | 32 |
+| A confirmed block never comes, and no gap names it | 30 |
+| A new node is ready without a confirmed block | 25 |
 
 The first checker was wrong once: it wanted a rejected last block at a node with a judge, where `rejected` is promised only once an accepted block follows.
 It was wrong twice more, as the first fixes showed. It counted headers, also of keys that were not sealed, and now counts a sealed key's questions, of which a node that lacks part of a history may ask each peer two in 20 s.

@@ -441,6 +441,9 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Judges
 
+- [The bodies of rejected blocks went ahead of missed blocks](rejected-bodies-go-first.md)
+- [A lost rejected body stopped a stream without a gap](lost-rejected-body-gives-no-gap.md)
+- [A judge and a lost body hung a start](judge-and-lost-body-hang-a-start.md)
 - [An accepted block between two runs of rejected ones was never fetched](accepted-block-between-rejected-runs.md)
 - [A block with a corrected label stayed rejected](corrected-label-never-delivered.md)
 - [A deferred and a rejected version of one number kept a start from ending](deferred-and-rejected-versions-block-a-start.md)
@@ -470,6 +473,8 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## The disk and the store
 
+- [Unsaved blocks shut out a consumer's next block](unsaved-blocks-shut-out-the-next.md)
+- [One refused block stopped other producers](one-refused-block-stops-others.md)
 - [After a restore, the application's true acknowledgement kept the disk full](ack-after-restore-keeps-disk-full.md)
 - [Acknowledgements got 507 while another program kept the disk full](acks-lose-the-race-for-room.md)
 - [The backlog was 0 while a producer's blocks waited for room](backlog-omits-limited.md)

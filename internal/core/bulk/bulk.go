@@ -242,6 +242,9 @@ func (b *Mover) Want(t *Transfer) {
 	}
 }
 
+// Hurry has a wanted body fetched ahead of those that wait to be saved.
+func (b *Mover) Hurry(t *Transfer) { b.fetcher.Hurry(&t.Target) }
+
 // Cancel forgets a body, if it was wanted.
 func (b *Mover) Cancel(t *Transfer) { b.fetcher.Remove(&t.Target) }
 

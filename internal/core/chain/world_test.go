@@ -81,6 +81,7 @@ type node struct {
 	key      ident.Key
 	disk     *memfs.FS
 	window   time.Duration // of its store, if not the usual one
+	limit    int64         // of its store, or zero
 	env      *env.Env      // nil while the node is down
 	uplink   *uplink.Scheduler
 	bulk     *bulk.Mover
@@ -241,7 +242,7 @@ func (n *node) start() {
 			}
 		})
 	}})
-	s, err := store.Open(n.disk, store.Options{Suite: crypto, Now: e.Now(), Wall: w.wall(), Window: cmp.Or(n.window, window), Grace: grace})
+	s, err := store.Open(n.disk, store.Options{Suite: crypto, Now: e.Now(), Wall: w.wall(), Window: cmp.Or(n.window, window), Grace: grace, Limit: n.limit})
 	if err != nil {
 		w.t.Fatal(err)
 	}

@@ -83,6 +83,18 @@ func (h *history) unasked() uint64 {
 	return last
 }
 
+// sought is unasked with the blocks that the node has tried to fetch by itself, and in vain. Followers that wait for those are owed a gap too.
+func (h *history) sought() uint64 { return max(h.unasked(), h.unsupplied) }
+
+// SetUnsupplied names the last block of a history whose body no peer supplies, though they have its header. Zero stands for none.
+func (q *Leases) SetUnsupplied(producer ident.Key, last uint64) {
+	q.update(func() {
+		h := q.index.edit(producer)
+		h.unsupplied = last
+		q.index.touch(h)
+	})
+}
+
 // SetEvictedElsewhere notes that the peers which know of a history's blocks up to a number no longer have them.
 func (q *Leases) SetEvictedElsewhere(producer ident.Key, last uint64) {
 	q.update(func() {
@@ -147,7 +159,7 @@ func (q *Leases) Want(asker Asker, producer ident.Key, seq uint64) (last uint64,
 	defer q.mu.Unlock()
 	h := q.index.of(producer)
 	last, gone = h.goneFor(asker, seq)
-	q.index.setLease(h, lease{asker: asker, seq: seq}, !gone && seq <= h.unasked())
+	q.index.setLease(h, lease{asker: asker, seq: seq}, !gone && seq <= h.sought())
 	return last, gone
 }
 
@@ -378,9 +390,9 @@ func (p *space) leaseParent(h *history) {
 func (x *index) nextHole(h *history) (Hole, bool) {
 	for i, l := range h.leases {
 		first := h.firstLacking(l.seq)
-		if first <= h.unasked() && l.asker > h.findingOf(first).lastAsker && x.inReach(h, l, first, 0) {
+		if first <= h.sought() && l.asker > h.findingOf(first).lastAsker && x.inReach(h, l, first, 0) {
 			h.leases = slices.Concat(h.leases[i:], h.leases[:i])
-			return Hole{h.beforeBase.Producer, Range{first, h.lackingThrough(first, h.unasked())}, x.lastAsker}, true
+			return Hole{h.beforeBase.Producer, Range{first, h.lackingThrough(first, h.sought())}, x.lastAsker}, true
 		}
 	}
 	return Hole{}, false

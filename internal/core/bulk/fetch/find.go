@@ -124,7 +124,7 @@ func weight(p *peer.Peer, now env.Time) float64 {
 // pickExtras keeps up the extra sources while there are old blocks to fetch. Failing and slow ones are replaced,
 // so the set drifts towards the peers that deliver fastest.
 func (f *Fetcher) pickExtras(now env.Time) {
-	if len(f.lanes[old].open) == 0 {
+	if !f.pullsOld() {
 		return
 	}
 	rotate := now/rotateEvery != f.picked/rotateEvery

@@ -29,15 +29,45 @@ type lane struct {
 }
 
 type producer struct {
-	queues  [kinds]queue
-	targets int
-	held    int
-	ahead   int // for inTurns
+	queues   [kinds]queue
+	optional queue
+	targets  int
+	held     int
+	ahead    int // for inTurns
 	// served is when its latest live block that was pulled became whole.
 	served env.Time
 }
 
-func newProducer() *producer { return &producer{queues: [kinds]queue{{index: -1}, {index: -1}}} }
+func newProducer() *producer {
+	return &producer{queues: [kinds]queue{{index: -1}, {index: -1}}, optional: queue{index: -1}}
+}
+
+// queue returns the one in which a block waits, or counts as load.
+func (t *Target) queue() *queue {
+	if t.Optional {
+		return &t.producer.optional
+	}
+	return &t.producer.queues[t.kind]
+}
+
+// laneOf returns the lane of that queue.
+func (f *Fetcher) laneOf(t *Target) *lane {
+	if t.Optional {
+		return &f.optional
+	}
+	return &f.lanes[t.kind]
+}
+
+// openOld returns the old blocks that are open, the optional ones last.
+func (f *Fetcher) openOld() []*Target { return slices.Concat(f.lanes[old].open, f.optional.open) }
+
+// pullsOld reports whether there are any.
+func (f *Fetcher) pullsOld() bool { return len(f.lanes[old].open)+len(f.optional.open) > 0 }
+
+// allOpen returns the open blocks of all lanes.
+func (f *Fetcher) allOpen() []*Target {
+	return slices.Concat(f.lanes[live].open, f.lanes[old].open, f.optional.open)
+}
 
 // queue is one producer's blocks in one lane.
 type queue struct {
@@ -48,15 +78,18 @@ type queue struct {
 	index   int       // in the lane's turns, or -1
 }
 
-// A block's load is its share of fullLoad, which is what one producer may have open.
-const fullLoad = 1 << 16
+// A block's load is its share of fullLoad, which is what one producer may have open. A lane may have laneLoad.
+const (
+	fullLoad = 1 << 16
+	laneLoad = 2 * fullLoad
+)
 
 // enqueue has a block wait to be opened.
 func (f *Fetcher) enqueue(t *Target) {
 	if t.kind, t.deadline = old, t.Born+liveFor; t.Live(f.Env.Now()) {
 		t.kind = live
 	}
-	l, q := &f.lanes[t.kind], &t.producer.queues[t.kind]
+	l, q := f.laneOf(t), t.queue()
 	if len(q.waiting) == 0 && q.load == 0 {
 		q.earned = 0
 	}
@@ -76,7 +109,7 @@ func (l *lane) wait(q *queue, t *Target) {
 func (l *lane) closeAfter(deadline env.Time) {
 	for i := len(l.open) - 1; i >= 0 && l.open[i].deadline > deadline; i-- {
 		if t := l.open[i]; t.asked == nil {
-			q := &t.producer.queues[t.kind]
+			q := t.queue()
 			l.open, l.load, q.load = slices.Delete(l.open, i, i+1), l.load-t.load, q.load-t.load
 			l.wait(q, t)
 		}
@@ -85,7 +118,7 @@ func (l *lane) closeAfter(deadline env.Time) {
 
 // dequeue takes a block out of its lane, and forgets whom it was asked of.
 func (f *Fetcher) dequeue(t *Target) {
-	l, q := &f.lanes[t.kind], &t.producer.queues[t.kind]
+	l, q := f.laneOf(t), t.queue()
 	same := func(other *Target) bool { return other == t }
 	if t.state == open {
 		l.open, l.load, q.load = slices.DeleteFunc(l.open, same), l.load-t.load, q.load-t.load
@@ -121,36 +154,48 @@ func (f *Fetcher) demote(t *Target) {
 	f.enqueue(t)
 }
 
-// admit opens the blocks that there is room for.
-func (f *Fetcher) admit(k kind) {
-	l, now := &f.lanes[k], f.Env.Now()
-	room := float64(maxOpen)
-	if k == old {
+// admit opens the blocks of a lane that there is room for.
+func (f *Fetcher) admit(l *lane) {
+	for len(l.turns) > 0 && l.load < laneLoad {
+		if t := l.turns[0].waiting[0]; t.kind == live && !t.Live(f.Env.Now()) {
+			f.demote(t)
+		} else {
+			f.open(t)
+		}
+	}
+}
+
+// Hurry opens a block that waits, though its lane may be full. Blocks that cannot be saved before it stay in the lane, and would
+// otherwise keep it out for good. Such blocks have as much room again as a producer and a lane have for the others.
+func (f *Fetcher) Hurry(t *Target) {
+	if t.state == queued && t.queue().load < 2*fullLoad && f.laneOf(t).load < 2*laneLoad {
+		f.open(t)
+		f.timer.Within(reviewSoon)
+	}
+}
+
+// open takes a block that waits.
+func (f *Fetcher) open(t *Target) {
+	l, q, room := f.laneOf(t), t.queue(), float64(maxOpen)
+	if t.kind == old {
 		room = min(max(f.rate()*openTime.Seconds(), minOpen), maxOpen)
 	}
-	for len(l.turns) > 0 && l.load < 2*fullLoad {
-		q := l.turns[0]
-		t := q.waiting[0]
-		if k == live && !t.Live(now) {
-			f.demote(t)
-			continue
-		}
-		t.state, t.load = open, min(max(int(float64(t.Header.Size)/room*fullLoad), fullLoad/(openBlocks+q.earned)), fullLoad/2)
-		q.waiting, q.load, l.load = slices.Delete(q.waiting, 0, 1), q.load+t.load, l.load+t.load
-		at := len(l.open)
-		for at > 0 && l.open[at-1].deadline > t.deadline {
-			at--
-		}
-		l.open = slices.Insert(l.open, at, t)
-		l.reorder(q)
+	t.state, t.load = open, min(max(int(float64(t.Header.Size)/room*fullLoad), fullLoad/(openBlocks+q.earned)), fullLoad/2)
+	waits := slices.Index(q.waiting, t)
+	q.waiting, q.load, l.load = slices.Delete(q.waiting, waits, waits+1), q.load+t.load, l.load+t.load
+	at := len(l.open)
+	for at > 0 && l.open[at-1].deadline > t.deadline {
+		at--
 	}
+	l.open = slices.Insert(l.open, at, t)
+	l.reorder(q)
 }
 
 // crowded reports whether live or pushed blocks that have begun to arrive would keep a new one waiting. Those of
 // another producer count only as far as its share would let them.
 func (f *Fetcher) crowded(t *Target) bool {
 	ahead, moving := map[*producer]int{}, false
-	for _, other := range slices.Concat(f.lanes[live].open, f.lanes[old].open) {
+	for _, other := range f.allOpen() {
 		if other != t && other.parts != nil && other.progress != 0 && (other.kind == live || other.beingPushed(f.Env.Now())) {
 			ahead[other.producer] += other.parts.Missing() * other.parts.Layout.ShredSize
 			moving = moving || other.collecting() && f.Env.Now()-other.progress < time.Second
@@ -169,7 +214,7 @@ func (f *Fetcher) crowded(t *Target) bool {
 // shutsOutAnEnd reports whether a block's push would fill the link for long, while an old block is near its end. That
 // one goes first among pulls, but pushes keep no order.
 func (f *Fetcher) shutsOutAnEnd(t *Target) bool {
-	return uplink.Duration(t.lacking(), f.rate()) > crowdedAfter && slices.ContainsFunc(f.lanes[old].open, func(other *Target) bool {
+	return uplink.Duration(t.lacking(), f.rate()) > crowdedAfter && slices.ContainsFunc(f.openOld(), func(other *Target) bool {
 		return other != t && other.collecting() && other.nearlyWhole() && f.Env.Now()-other.answered < lackFor
 	})
 }

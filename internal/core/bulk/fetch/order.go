@@ -23,7 +23,7 @@ const (
 // order returns the open blocks that lack shreds, in the order in which they get the downlink. The urgent ones are
 // those near their end, then live ones as far as each could be here in time behind those before it, and then the other live
 // ones. Of those the nearest to its end is first, so that a link which is too slow finishes one after another.
-// The rest are old, and oldest first.
+// The rest are old, and oldest first, with the optional ones last.
 func (f *Fetcher) order(now env.Time) (urgent, rest []*Target) {
 	var finishing, inTime, late []*Target
 	rate, at, slack := f.rate(), now, liveFor
@@ -56,7 +56,7 @@ func (f *Fetcher) order(now env.Time) (urgent, rest []*Target) {
 	}
 	// Live blocks that are pulled may fill the link for good, and leave an old one a few shreds short.
 	pulling := slices.ContainsFunc(f.lanes[live].open, func(t *Target) bool { return t.asked != nil && t.collecting() })
-	for _, t := range collecting(f.lanes[old].open) {
+	for _, t := range collecting(f.openOld()) {
 		if pulling && t.nearlyWhole() {
 			finishing = append(finishing, t)
 		} else {

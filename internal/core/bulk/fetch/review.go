@@ -17,9 +17,10 @@ func (f *Fetcher) review() {
 		f.tended = now
 		f.tend(now)
 	}
-	f.admit(live)
-	f.admit(old)
-	if len(f.lanes[old].open) == 0 {
+	f.admit(&f.lanes[live])
+	f.admit(&f.lanes[old])
+	f.admit(&f.optional)
+	if !f.pullsOld() {
 		f.active = slices.DeleteFunc(f.active, func(s *source) bool {
 			s.active, s.extra = len(s.requests) > 0, false
 			return !s.active
@@ -41,7 +42,7 @@ func (f *Fetcher) tend(now env.Time) {
 		}
 	}
 	f.pickExtras(now)
-	for _, t := range slices.Concat(f.lanes[live].open, f.lanes[old].open) {
+	for _, t := range f.allOpen() {
 		switch {
 		case t.state != open || !t.collecting():
 		case t.kind == live && !t.Live(now) && (!t.arriving(now) || f.exhausted(t, now)):

@@ -89,11 +89,9 @@ func (f *Fetcher) activate(s *source) {
 // forgetIdle drops the sources that no request and no open block refers to.
 func (f *Fetcher) forgetIdle() {
 	now := f.Env.Now()
-	for k := range f.lanes {
-		for _, t := range f.lanes[k].open {
-			for _, c := range t.claims {
-				c.used = now
-			}
+	for _, t := range f.allOpen() {
+		for _, c := range t.claims {
+			c.used = now
 		}
 	}
 	idle := func(s *source) bool { return len(s.requests) == 0 && now-s.used >= idleFor }

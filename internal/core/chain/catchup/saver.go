@@ -222,8 +222,11 @@ func (sv *Saver) takeBatch() (batch []*Want) {
 }
 
 // takeLowest is takeBatch after saves have failed. Room may be scarce then, and a stream reaches no block above a hole,
-// so it takes the lowest numbers of the first producer in the queue.
+// so it takes the lowest numbers of one producer. Those that have been refused take turns behind the others, since another's block may fit.
 func (sv *Saver) takeLowest() (batch []*Want) {
+	slices.SortStableFunc(sv.queue, func(a, b *Want) int {
+		return cmp.Compare(sv.wants.backlogs.Of(a.Log).refused, sv.wants.backlogs.Of(b.Log).refused)
+	})
 	for _, w := range sv.queue {
 		if sv.wants.savable(w) && (len(batch) == 0 || w.Log == batch[0].Log) {
 			batch = append(batch, w)
@@ -261,6 +264,7 @@ func (sv *Saver) finishSaves(batch []*Want, errs []error) {
 		diskFailed := errs[i] != nil && !overShare && !old && !errors.Is(errs[i], store.ErrVersions)
 		if diskFailed && !w.Log.Unlisted {
 			failure, sv.queue = errs[i], append(sv.queue, w)
+			sv.wants.backlogs.Of(w.Log).refused = now
 			continue
 		}
 		sv.countBody(w, -1)
@@ -301,6 +305,7 @@ func (sv *Saver) finishSaves(batch []*Want, errs []error) {
 		sv.node.Env.Count("save_failed")
 		sv.retry.Reset(saveRetry)
 		sv.showUnsaved()
+		sv.wants.hurryNext()
 	}
 	if !sv.backlog {
 		sv.since = now

@@ -10,7 +10,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/bulk"
 	"github.com/larkcast/larkcast/internal/core/bulk/fetch"
 	"github.com/larkcast/larkcast/internal/core/chain/log"
-	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -50,7 +49,7 @@ type Want struct {
 	// replaced says that the application has deferred it, and that the node holds its replacement.
 	replaced bool
 	// listers is the peers that have listed it while it was Pending. Its verdict shows whether that was of use.
-	listers  []*peer.Peer
+	listers  []lister
 	asked    bool // the application has read it by its hash
 	credited int  // the bytes that have counted as service
 }
@@ -187,6 +186,30 @@ func (ws *Wants) UnwantBelow(l *log.Log, seq uint64) {
 	for _, w := range slices.Clone(wants) {
 		if !w.asked {
 			ws.StopFetching(w.Ref)
+		}
+	}
+}
+
+// hurryNext follows a save that has failed. The store may have kept its room for the blocks that streams need next, so those are fetched.
+func (ws *Wants) hurryNext() {
+	for _, w := range ws.InOrder() {
+		if w.Log.WaitsAt(w.Header.Seq) {
+			ws.hurryFrom(w.Log, w.Header.Seq)
+		}
+	}
+}
+
+// hurryFrom hurries the blocks that could be saved in a row from a number on. It adds nothing behind one that the disk has refused.
+func (ws *Wants) hurryFrom(l *log.Log, first uint64) {
+	run, _ := ws.Between(l, first, first+log.NextInLine-1)
+	next, bytes := first, int64(0)
+	for _, w := range run {
+		if w.Header.Seq > next || w.Whole() {
+			return
+		}
+		if w.Owed() && !w.Deferred && ws.node.Store.Room(w.Header, w.Born, bytes) == nil {
+			next, bytes = w.Header.Seq+1, bytes+int64(w.Header.Size)
+			ws.node.Bulk.Hurry(&w.Transfer)
 		}
 	}
 }

@@ -60,11 +60,12 @@ type backlog struct {
 	judged           [2]env.Time     // when it last rejected the next block, and the one that a stream needs below the base
 	survey           survey
 	search           bodySearch
-	undelivered      int    // failures to deliver since a block last arrived
-	old              uint64 // the highest number that was overdue when it was listed
-	earlier          uint64 // the highest number of a header that may be from before this run
-	peerBase         uint64 // the highest base that a chosen peer has reported
-	unsaved          int    // bytes that wait for the disk
+	undelivered      int      // failures to deliver since a block last arrived
+	old              uint64   // the highest number that was overdue when it was listed
+	earlier          uint64   // the highest number of a header that may be from before this run
+	peerBase         uint64   // the highest base that a chosen peer has reported
+	unsaved          int      // bytes that wait for the disk
+	refused          env.Time // when the disk last refused one of its blocks, or zero
 }
 
 // Progress follows how catching up goes. It stands for the parts that begin and end the fetches: the Pursuer and the Tracker.

@@ -142,9 +142,9 @@ func (ws *Wants) SeeksFor(l *log.Log, p *peer.Peer, span wire.Span) (pending boo
 	return pending
 }
 
-// takePassed follows a peer's listing a wanted block as one that it has passed. It reports whether the block may yet come.
+// takePassed follows a peer's listing a wanted block as one that it has passed, once it has its verdict. It reports whether the block may yet come.
 func (ws *Wants) takePassed(w *Want) bool {
-	if w.passedByPeer = true; w.Pending || w.Whole() {
+	if w.passedByPeer = true; w.Whole() {
 		return true
 	}
 	hops := uint8(maxHops)
@@ -225,7 +225,7 @@ func (ws *Wants) noteBodyHolder(ref block.Ref, p *peer.Peer) {
 		}
 		age, _ := ws.node.Store.Age(n.header, now)
 		n.refill = &Want{Log: n.log, Noted: now, Unserved: true, rejected: true, refills: true}
-		n.refill.Target = fetch.Target{Header: n.header, Ref: ref, Born: now - max(age, log.LateAfter), Stale: true}
+		n.refill.Target = fetch.Target{Header: n.header, Ref: ref, Born: now - max(age, log.LateAfter), Optional: true}
 		s.awaited += int64(n.header.Size)
 		ws.node.Bulk.Want(&n.refill.Transfer)
 	}

@@ -33,6 +33,7 @@ type bodySearch struct {
 	fetched   uint64 // of those that were saved
 	seen      uint64 // the highest passed number at KeepUnreplicated's last look
 	outlived  uint64 // consumers keep the passed blocks up to here, whose bodies nobody has any more
+	givenUp   uint64 // what the store was last given as SetUnsupplied
 }
 
 // Unsupplied returns, for some producers, the first block at which streams wait because peers have only its header.
@@ -55,10 +56,25 @@ func (ws *Wants) reviewBodies() {
 		s := &ws.backlogs.Of(l).search
 		s.needs = slices.DeleteFunc(s.needs, ws.endNeed)
 		ws.seekBodies(l, s)
+		ws.noteGivenUp(l, s)
 		return len(s.needs) == 0
 	})
 	if len(ws.bodies.sought) > 0 {
 		ws.bodies.timer.Within(log.ReviewEvery)
+	}
+}
+
+// noteGivenUp lets the streams that wait at a body which has long had no holder begin a search, and so get their gap.
+func (ws *Wants) noteGivenUp(l *log.Log, s *bodySearch) {
+	var last uint64
+	for _, n := range s.needs {
+		if ws.inVain(n, log.StaleAfter) && !l.Passed(n.header.Seq) && !ws.node.Store.Has(n.header) {
+			last = n.header.Seq
+		}
+	}
+	if last != s.givenUp {
+		s.givenUp = last
+		ws.node.Store.Leases.SetUnsupplied(l.Key, last)
 	}
 }
 

@@ -203,24 +203,31 @@ func (ws *Wants) TakeListed(l *log.Log, from *peer.Peer, e *wire.Entry, got *Lis
 	ws.noteAge(w, from, first)
 	if !e.Passed {
 		ws.Offer(w, from)
-	} else if !ws.takePassed(w) {
-		return true
 	}
-	switch {
-	case e.Passed && !w.Pending && !w.passing:
-		got.Needed = got.Needed || needed // but the peer is of no service
-	case !w.Pending:
-		got.add(w, from, first)
-	case !slices.Contains(w.listers, from):
-		w.listers = env.AppendLatest(w.listers, maxListers, from)
+	if by := (lister{from, e.Passed}); !w.Pending {
+		ws.credit(w, by, first, got)
+	} else if w.passedByPeer = w.passedByPeer || e.Passed; !slices.Contains(w.listers, by) {
+		w.listers = env.AppendLatest(w.listers, maxListers, by)
 	}
 	return true
 }
 
-// add enters a want that has its verdict. To list a deferred one again is no service, or the lists would follow each other without a pause.
-func (got *Listing) add(w *Want, from *peer.Peer, first bool) {
+// lister is a peer that has listed a block, and whether as one that it has passed.
+type lister struct {
+	peer   *peer.Peer
+	passed bool
+}
+
+// credit enters a want that has its verdict. To list a deferred one again is no service, or the lists would follow each other without a pause.
+// Nor is it to list one without its body, and such a block is needed only while a holder may yet be found.
+func (ws *Wants) credit(w *Want, by lister, first bool, got *Listing) {
+	if by.passed && !ws.takePassed(w) {
+		return
+	}
 	got.Needed = got.Needed || !w.replaced
-	got.Served = got.Served || w.Owed() && !w.LackedBy(from) && (first || !w.Deferred)
+	if !by.passed || w.passing {
+		got.Served = got.Served || w.Owed() && !w.LackedBy(by.peer) && (first || !w.Deferred)
+	}
 }
 
 // creditListers completes the listings that have waited for a verdict.
@@ -230,12 +237,12 @@ func (ws *Wants) creditListers(w *Want) {
 	if !kept {
 		ws.noteSurveyed(w.Log, w.Header, &rejected)
 	}
-	for _, p := range w.listers {
+	for _, by := range w.listers {
 		got := rejected
 		if kept {
-			got.add(w, p, true)
+			ws.credit(w, by, true, &got)
 		}
-		ws.progress.OnJudged(w.Log, p, got)
+		ws.progress.OnJudged(w.Log, by.peer, got)
 	}
 	w.listers = nil
 }

@@ -352,7 +352,7 @@ I [let such records count in the digest, and be taken once most contacts had sen
 | 3 | no, no | 77, 487 |
 
 It passes the marked test, which has exactly a majority. With one more node away it tells nothing, and the digests then differ for good. They would also differ with every node of the seventh release. So it is left out.
-A question to trusted nodes at a start would need no digest. That was not tried.
+A question to trusted nodes at a start would need no digest. That [has since been built](bugs/reused-number-expires-untold.md).
 
 ## Trusted nodes attest
 

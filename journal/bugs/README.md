@@ -383,6 +383,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Keys that leave, and trusted nodes
 
+- [A block that reused an expired number expired untold](reused-number-expires-untold.md)
 - [Idle keys pushed a removed producer out of the trusted nodes' list](idle-keys-push-out-a-removed-producer.md)
 - [A joiner took a thief's block while it paged the trusted nodes' list](joiner-saves-while-it-pages.md)
 - [A restart lost the quotes of a seal, and a 13th seal had none](restart-loses-quotes.md)

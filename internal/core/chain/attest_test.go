@@ -134,7 +134,7 @@ func TestAValidatorLearnsFromANewSentryThatAnExpiredSiblingWasSaved(t *testing.T
 	}
 }
 
-// Its number had expired before it came, so no header proves the fork, and peers pass on no record.
+// Its number had expired before it came, so no header proves the fork. Without trusted nodes, nobody passes a record on.
 func TestAnUncontestedSiblingThatExpiredOnOtherNodesIsTold(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "is passed in silence")
@@ -145,5 +145,39 @@ func TestAnUncontestedSiblingThatExpiredOnOtherNodesIsTold(t *testing.T) {
 	w.run(time.Minute)
 	if end := siblings[len(siblings)-1]; !slices.ContainsFunc(events(stream.Follow(n.Store, left)), isConflictOver(end)) {
 		t.Errorf("the confirmed sibling %s is passed in silence", describe(end))
+	}
+}
+
+// The node keeps its sessions with two trusted nodes that have no record of their own.
+func TestReusedNumbers_TrustedNodesTellOfAnExpiredSibling(t *testing.T) {
+	t.Parallel()
+	for name, down := range map[string]time.Duration{"back after they pruned it": untilPruned, "back before that": window + grace/2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, n, left, siblings := reusedAcrossAPartition(t, false, false)
+			n.kill()
+			w.trust(w.nodes[1], w.nodes[2], w.nodes[3], w.nodes[7], w.nodes[8])
+			w.run(down)
+			n.restart(nil)
+			w.run(untilPruned + time.Minute - down)
+			if end := siblings[len(siblings)-1]; !slices.ContainsFunc(events(stream.Follow(n.Store, left)), isConflictOver(end)) {
+				t.Errorf("the confirmed sibling %s is passed in silence", describe(end))
+			}
+		})
+	}
+}
+
+func TestReusedNumbers_NeedTwoTrustedNodes(t *testing.T) {
+	t.Parallel()
+	a := newAgreeing(t)
+	invented := store.ExpiredEnd{Header: a.history[1], Rival: a.history[1], Top: 3, Until: 3, Attested: true}
+	for liars, liar := range a.trusted[:2] {
+		liar.Store.LearnExpiredEnd(invented, false)
+		a.run(30 * time.Second)
+		for _, n := range []*node{a.plain, a.hidden, a.trusted[4]} {
+			if learned := len(n.Store.ReusedEnds()) > 0; learned != (liars == 1) {
+				t.Errorf("%d have the record, and node %d has taken it: %v", liars+1, n.index, learned)
+			}
+		}
 	}
 }

@@ -37,6 +37,17 @@ type End struct {
 	Until uint64 // the highest number that was known when it expired
 }
 
+// ReusedQuery is the query of WordReused. It asks for the records after so many.
+type ReusedQuery struct{ Skip uint16 }
+
+// ReusedWord is its payload. Each record has just its own header, since none shows the fork.
+type ReusedWord struct {
+	// Sum covers all of the signer's records, on whichever page.
+	Sum  uint32
+	More bool
+	Ends []End
+}
+
 // SavedEnds asks which of a producer's expired branch ends the receiver knows to have been saved, or answers that.
 type SavedEnds struct {
 	Producer Producer
@@ -75,6 +86,17 @@ func (m *End) code(c *coder) {
 	varint(c, &m.Last)
 	varint(c, &m.Top)
 	varint(c, &m.Until)
+}
+
+func (q *ReusedQuery) code(c *coder) { varint(c, &q.Skip) }
+
+func (w *ReusedWord) code(c *coder) {
+	u32(c, &w.Sum)
+	c.flags(&w.More)
+	list(c, &w.Ends, func(c *coder, end *End) {
+		end.code(c)
+		c.require(len(end.Headers) == 1)
+	})
 }
 
 func (m *SavedEnds) code(c *coder) {

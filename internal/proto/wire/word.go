@@ -34,6 +34,7 @@ const (
 	WordSeals                         // the keys that it seals, with a date, for the asker to quote
 	WordKeyRange                      // the part of WordKeys that lies in a range, or sums of that
 	WordSealsPage                     // a part of the keys that it seals, if WordSeals has no room for all
+	WordReused                        // its records of branches that came after their numbers had expired
 )
 
 // WordSalt is drawn for each question, so that no earlier answer fits.

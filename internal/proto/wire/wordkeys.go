@@ -27,6 +27,8 @@ type KeysWord struct {
 	Listed uint64
 	// Revision is the latest of the run. It is zero from a release that does not answer WordKeyRange.
 	Revision uint64
+	// Reused is the Sum of its present ReusedWord, or zero if that has no record.
+	Reused uint32
 }
 
 // SealsWord is the payload of WordSeals, which has no query. It replaces every earlier one of its signer.
@@ -125,6 +127,7 @@ func (w *KeysWord) code(c *coder) {
 	w.codeFirstFields(c)
 	added(c, &w.Listed, w.Agreed, u64)
 	added(c, &w.Revision, 0, varint)
+	omissible(c, &w.Reused, varint)
 }
 
 func (w *KeysWord) codeFirstFields(c *coder) {

@@ -132,7 +132,7 @@ func (s *Store) ExpiredEnds(producer ident.Key) (_ ExpiredEnds, sum uint32) {
 	return ends.all, ends.sum
 }
 
-// EndsToTell is ExpiredEnds with the ends that came after their numbers had been pruned. No header proves those forks, so peers are not told of them.
+// EndsToTell is ExpiredEnds with the ends that came after their numbers had been pruned. No header proves those forks, so only trusted nodes pass them on.
 // The sum also changes when a record is attested.
 func (s *Store) EndsToTell(producer ident.Key) (_ ExpiredEnds, sum uint32) {
 	s.mu.RLock()
@@ -143,6 +143,24 @@ func (s *Store) EndsToTell(producer ident.Key) (_ ExpiredEnds, sum uint32) {
 		all = all.With(e)
 	}
 	return all, h.ends.sum + h.reused.sum + h.attestations
+}
+
+// ReusedEnds returns all producers' records of the ends that came after their numbers had been pruned.
+func (s *Store) ReusedEnds() (all []ExpiredEnd) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, h := range s.index.inOrder {
+		all = append(all, h.reused.all...)
+	}
+	return all
+}
+
+// HasReusedEnd reports whether LearnExpiredEnd would add nothing with such a record.
+func (s *Store) HasReusedEnd(e ExpiredEnd) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	reused := &s.index.of(e.Header.Producer).reused
+	return reused.all.With(e).Sum() == reused.sum
 }
 
 // KnowsBlock reports whether a header's body is held, or has a record of its own.
@@ -162,8 +180,11 @@ func (s *Store) LearnExpiredEnd(e ExpiredEnd, rejected bool) {
 		held := h.withHash(e.Header.Seq, e.Header.Hash)
 		unsaved := !pruned && held == nil
 		e.Learned, e.Rejected, e.Passed = unsaved && !rejected, unsaved && rejected, held != nil && held.Passed
+		if s.index.touch(h); !Contests(e.Rival, e.Header) {
+			h.reused.add(e)
+			return
+		}
 		h.ends.add(e)
-		s.index.touch(h)
 		s.index.noteUnattested(e)
 	})
 }

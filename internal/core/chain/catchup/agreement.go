@@ -27,7 +27,7 @@ var askAllPause = env.Backoff{First: log.TickEvery, Last: 5 * time.Minute}
 //
 // Each trusted node makes a statement (agreement_statement.go), of which the others keep a view (agreement_view.go), on disk too
 // (agreement_stored.go). A view follows by revisions, or by comparing sums (agreement_compare.go). The views, and the signed lists
-// of seals (agreement_quotes.go), are counted in agreement_tally.go.
+// of seals (agreement_quotes.go), are counted in agreement_tally.go. The same answers name their records of reused numbers (agreement_reused.go).
 //
 // Invariants:
 //   - A fact is adopted once most of the listed nodes say it, and dropped once so many deny it that most cannot say it.
@@ -69,6 +69,7 @@ func newAgreement(g ground, changed func()) *Agreement {
 	g.node.Trust.Serve(wire.WordKeyRange, ag.serveRange)
 	g.node.Trust.Serve(wire.WordSeals, ag.serveSeals)
 	g.node.Trust.Serve(wire.WordSealsPage, ag.serveSealsPage)
+	g.node.Trust.Serve(wire.WordReused, ag.serveReused)
 	ag.recallFacts()
 	ag.SetLists(g.node.Network)
 	ag.recallViews()
@@ -177,11 +178,12 @@ func (ag *Agreement) reviewWait() (startAgain bool) {
 // compareSums has all trusted nodes asked if one's sums are not this node's. One that keeps differing does that ever more seldom,
 // until its sum of the lists changes. So neither the blocks of an open key nor a lasting difference delay a seal.
 func (ag *Agreement) compareSums(v *view, w *wire.KeysWord) {
-	if w.Agreed == ag.sum || w.Listed != v.listedSum && w.Listed != ag.listedSum {
+	differs := w.Agreed != ag.sum || v.reused.unseconded
+	if !differs || w.Listed != v.listedSum && w.Listed != ag.listedSum {
 		v.pause, v.quietUntil = 0, 0
 	}
 	v.listedSum = w.Listed
-	if now := ag.node.Now(); w.Agreed != ag.sum && now >= v.quietUntil && !ag.Awaited() {
+	if now := ag.node.Now(); differs && now >= v.quietUntil && !ag.Awaited() {
 		v.pause = askAllPause.Next(v.pause)
 		v.quietUntil = now + v.pause
 		ag.askAll()

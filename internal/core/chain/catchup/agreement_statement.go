@@ -29,6 +29,9 @@ type statement struct {
 	seals    wire.SealsWord
 	sealed   keyTable // all of them, by place
 	sealsSum uint64   // of those, also in the run that gave seals its date
+
+	reused    []wire.End
+	reusedSum uint32
 }
 
 type stated struct {
@@ -92,6 +95,7 @@ func (ag *Agreement) refresh() {
 		st.states = append(st.states, s)
 	}
 	ag.dateSeals()
+	ag.listReused()
 }
 
 // byPlace returns the states that stand.
@@ -148,7 +152,7 @@ func (ag *Agreement) page(q wire.KeysQuery) *wire.KeysWord {
 	if q.Run != st.run {
 		q.After = 0
 	}
-	w := &wire.KeysWord{Run: st.run, Through: st.revision, Revision: st.revision, Agreed: ag.sum, Listed: ag.listedSum, SealsDate: st.seals.Date}
+	w := &wire.KeysWord{Run: st.run, Through: st.revision, Revision: st.revision, Agreed: ag.sum, Listed: ag.listedSum, SealsDate: st.seals.Date, Reused: st.reusedSum}
 	first, _ := slices.BinarySearchFunc(st.states, q.After+1, func(s stated, revision uint64) int { return cmp.Compare(s.revision, revision) })
 	room := roomForKeys
 	for _, s := range st.states[first:] {

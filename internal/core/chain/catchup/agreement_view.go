@@ -37,7 +37,8 @@ type view struct {
 	quietUntil env.Time
 	listedSum  uint64 // in its latest answer
 
-	seals seals
+	seals  seals
+	reused reusedEnds
 }
 
 func newView(key ident.Key) *view {
@@ -93,6 +94,7 @@ func (ag *Agreement) ask(v *view) {
 			ag.ask(v)
 		}
 		ag.renewSeals(v, w.SealsDate)
+		ag.renewReused(v, w.Reused)
 	})
 }
 

@@ -15,9 +15,12 @@ import (
 )
 
 // sealAndMute gives the seal to the trusted nodes alone, and has them send nothing until unmute is called.
-func (a *agreeing) sealAndMute() (unmute func()) {
+func (a *agreeing) sealAndMute() (unmute func()) { return a.giveAndMute(a.seal()) }
+
+// giveAndMute is sealAndMute for any members.
+func (a *agreeing) giveAndMute(m network.Members) (unmute func()) {
 	a.freeThieves()
-	a.give(a.trusted, a.seal())
+	a.give(a.trusted, m)
 	a.give(nil, network.Members{Producers: a.listed.Producers})
 	a.run(20 * time.Second)
 	alterAll(a.trusted, sendNothing)
@@ -273,9 +276,7 @@ func TestAJoinerThatHearsOnlyOldQuotesTakesNoWithdrawnSeal(t *testing.T) {
 func TestAThiefsRecordGivesAJoinerNoEndForASealWithoutOne(t *testing.T) {
 	t.Parallel()
 	a := newAgreeing(t)
-	unmute := a.sealAndMute()
-	a.give(a.trusted, network.Members{Producers: a.remaining(), Retired: []network.Retired{{Key: a.nodes[0].key, Sealed: true}}})
-	a.give(nil, network.Members{Producers: a.listed.Producers})
+	unmute := a.giveAndMute(network.Members{Producers: a.remaining(), Retired: []network.Retired{{Key: a.nodes[0].key, Sealed: true}}})
 	forged := a.extend(a.history[2], 1, a.thieves)[0]
 	a.seed = a.thieves[1]
 	a.plain.restart(memfs.New())

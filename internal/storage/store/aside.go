@@ -98,6 +98,31 @@ func (s *Store) MayReturn(producer ident.Key, first, last uint64) bool {
 	return len(s.stats.Unread) > 0
 }
 
+// hiddenAside returns the blocks from first to last that are set aside while other versions hold their numbers. They leave
+// no hole, so positions go on seeing them: a stream waits for one that its reader lacks, and a consumer keeps it.
+func (h *history) hiddenAside(first, last uint64) (hidden []*entry) {
+	add := func(seq uint64) {
+		for _, a := range h.aside[seq] {
+			known := func(e *entry) bool { return e.Header.SameBlock(a.Header) }
+			if len(h.versions(seq)) > 0 && h.withHash(seq, a.Header.Hash) == nil && !slices.ContainsFunc(hidden, known) {
+				hidden = append(hidden, a.entry)
+			}
+		}
+	}
+	if last-first < uint64(len(h.aside)) { // a lost segment sets many aside
+		for i := range last - first + 1 {
+			add(first + i)
+		}
+		return hidden
+	}
+	for seq := range h.aside {
+		if first <= seq && seq <= last {
+			add(seq)
+		}
+	}
+	return hidden
+}
+
 // forgetAside lets go of those blocks with one number that are set aside and match.
 func (x *index) forgetAside(h *history, seq uint64, match func(*aside) bool) {
 	if len(h.aside[seq]) == 0 {

@@ -1,0 +1,63 @@
+package stream_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
+)
+
+// forkedAndRotten returns a store with Alice's first three blocks and another block 2, in which one block's body has rotted.
+func forkedAndRotten(t *testing.T, victim store.Item) *store.Store {
+	disk := memfs.New()
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, alice[0], alice[1], alice[2], fork[0])
+	files, err := disk.List()
+	st.Must(t, err)
+	for name := range files {
+		if content, _ := vfs.ReadFile(disk, files, name); strings.HasSuffix(name, ".seg") {
+			disk.Flip(name, int64(bytes.LastIndex(content, victim.Body)))
+		}
+	}
+	_, err = s.Read(victim.Header)
+	if err == nil {
+		t.Fatal("the block reads back")
+	}
+	return s
+}
+
+func TestADamagedVersionIsWaitedFor(t *testing.T) {
+	s := forkedAndRotten(t, fork[0])
+	f := stream.Follow(s, nil)
+	expect(t, f, "a1 a2")
+	if wanted := s.Leases.WantedVersions(); len(wanted) != 1 || wanted[0] != st.After(fork[0]) {
+		t.Fatalf("the store wants %v", wanted)
+	}
+	st.Save(t, s, 0, fork[0])
+	expect(t, f, "conflict(a2) +a2' a3")
+}
+
+func TestADamagedVersionThatNobodyHasIsAGap(t *testing.T) {
+	s := forkedAndRotten(t, fork[0])
+	f := stream.Follow(s, reached(t, alice[:2]))
+	expect(t, f, "")
+	s.Leases.SetVersionGone(st.After(fork[0]))
+	gap := expect(t, f, "gap(a2-2)")[0]
+	expect(t, stream.Follow(s, parsed(t, gap.Position(), gap.Lineage())), "a3")
+}
+
+func TestAConsumerKeepsADamagedVersionThatItLacks(t *testing.T) {
+	s := forkedAndRotten(t, fork[0])
+	at := reached(t, alice[:3])
+	st.Must(t, s.Consumers.Create("app", at))
+	st.Must(t, s.Prune(2*st.Retention))
+	f := stream.Follow(s, at)
+	expect(t, f, "")
+	s.Leases.SetVersionGone(st.After(fork[0]))
+	expect(t, f, "gap(a2-2)")
+}

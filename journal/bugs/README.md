@@ -210,6 +210,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Consumers kept positions of unknown producers without a bound](consumer-memory.md)
 - [Consumers freeze a node with a long history at each pruning](consumers-freeze-the-node.md)
 - [A cut-off node that needs no confirmations gave a gap with no answer at all](cut-off-false-gap.md)
+- [A damaged block was skipped if its number had another version](damaged-version-is-skipped.md)
 - [A key deleted from the file got a gap without a question, or none at all](deleted-key-false-gap.md)
 - [Old blocks from a node that had been down hid that later ones had expired](downtime-hides-expiry.md)
 - [A joiner gave no gap for a history that all had evicted](evicted-history-no-gap.md)
@@ -480,6 +481,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Acknowledgements got 507 while another program kept the disk full](acks-lose-the-race-for-room.md)
 - [The backlog was 0 while a producer's blocks waited for room](backlog-omits-limited.md)
 - [A restored node showed a wide block that it lacked](backup-has-a-stage-with-holes.md)
+- [A nearly full store with a consumer saved four blocks a second](batch-is-taken-for-a-hole.md)
 - [`cannot_save` stayed after the room was back](cannot-save-outlasts-full-disk.md)
 - [Removing a key from a full node freed no room](compaction-fills-small-disk.md)
 - [A block that was pending beyond retention went as soon as it was confirmed](confirmed-late-pruned-at-once.md)
@@ -761,6 +763,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A node that restarted in a storm missed votes of its window, and did not count them](restart-in-a-storm.md)
 - [A reader was not told of the votes that its node had lost](restart-on-a-full-link-loses-votes.md)
 - [Restarted holders hid a loss from readers of groups](restarted-holders-hide-a-loss-from-groups.md)
+- [A large vote's proof did not survive CBOR](rust-proof-fails-in-cbor.md)
 - [The Rust client lost votes in silence across a restart](rust-votes-break-is-dated-late.md)
 - [The Rust client repeated votes for a slow reader](rust-votes-repeat-after-a-restart.md)
 - [A sentry whose judge was down swallowed its validator's votes](sentry-judge-down-swallows-votes.md)

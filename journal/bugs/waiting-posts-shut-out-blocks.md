@@ -4,7 +4,7 @@
 
 ## How it showed
 
-With a topic's only subscriber down, 80 waiting batches held the memory for uploads. A publish got 429 after 6 s in an idle network.
+With a topic's only subscriber down, 80 waiting batches held the memory for uploads. A publish got 429 after 6 s in an idle network. Another tester showed the same with 400 requests to a frozen peer.
 
 ## Cause
 
@@ -12,16 +12,12 @@ A post keeps its body for all of its `wait`, and blocks had no room of their own
 
 ## Fix
 
-Posts hold at most a third of that memory while they wait, which leaves room for the largest block.
+Posts and requests to peers hold at most a third of that memory while they wait, which leaves room for the largest block.
 
 ## Test
 
-`TestPostsThatWaitLeaveMemoryForABlock`, which failed before.
+`TestRequestsThatWaitForPeersLeaveMemoryForABlock`, which failed before.
 
 ## Cost
 
-Further posts get 429 at once, also on other topics.
-
-## A lead
-
-Read, not run: requests to peers hold their bodies while they wait too.
+Further posts and requests get 429 at once, also for other topics and peers.

@@ -25,7 +25,7 @@ pub(crate) fn parsed<'de, D: Deserializer<'de>, T, E: fmt::Display>(
         }
     }
 
-    from.deserialize_str(Visitor(parse))
+    from.deserialize_string(Visitor(parse)) // some formats lend only short strings
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -257,6 +257,14 @@ async fn a_proof_holds_only_for_the_whole_vote_on_its_network() {
     }
 }
 
+#[test]
+fn the_proof_of_the_largest_vote_survives_cbor() {
+    let (proof, mut stored) =
+        (Proof::new(SecretKey::from_seed([1; 32]).public(), vec![7; 33_000], vec![8; 64]), vec![]);
+    ciborium::into_writer(&proof, &mut stored).unwrap();
+    assert_eq!(ciborium::from_reader::<Proof, _>(&stored[..]).unwrap().parts(), proof.parts());
+}
+
 #[tokio::test]
 async fn a_break_in_the_votes_is_told_and_repeats_none() {
     let network = Network::new();

@@ -50,11 +50,11 @@ func (a api) postAll(w http.ResponseWriter, r *http.Request, messages ...[]byte)
 	if err != nil {
 		return err
 	}
-	held := chargeOf(r) // the rest still has room for the largest block
-	if !a.posting.TryAcquire(held) {
-		return errNoRoom
+	release, err := a.holdForPeers(r)
+	if err != nil {
+		return err
 	}
-	defer a.posting.Release(held)
+	defer release()
 	post := func(within time.Duration) error {
 		ctx, cancel := context.WithTimeout(r.Context(), within)
 		defer cancel()

@@ -36,31 +36,37 @@ func closeUnheard(t *testing.T, topic *larkcast.Topic) {
 	}
 }
 
-func TestPostsThatWaitLeaveMemoryForABlock(t *testing.T) {
+func TestRequestsThatWaitForPeersLeaveMemoryForABlock(t *testing.T) {
 	t.Parallel()
-	nodetest.Virtual(t, func(t *testing.T) {
-		m := nodetest.Running(t, 1)[0]
-		server := nodetest.Server(t, m.Serve())
-		post := func(path string, body []byte) (status int) {
-			if answer, err := server.Client().Post(server.URL+path, "application/json", bytes.NewReader(body)); err == nil {
-				status = answer.StatusCode
-				answer.Body.Close()
+	for _, path := range []string{"/v1/topics/txs/batch?subscriber=true", "/v1/peers/PEER/services/echo"} {
+		nodetest.Virtual(t, func(t *testing.T) {
+			net := nodetest.New(t, 3)
+			net.Network.Confirmations = 1
+			net.Write()
+			m := net.StartAll()
+			m[2].Deaf.Store(true)
+			server := nodetest.Server(t, m[0].Serve())
+			post := func(path string, body []byte) (status int) {
+				if answer, err := server.Client().Post(server.URL+path, "application/json", bytes.NewReader(body)); err == nil {
+					status = answer.StatusCode
+					answer.Body.Close()
+				}
+				return status
 			}
-			return status
-		}
-		var posting sync.WaitGroup
-		for range 200 {
-			batch, err := json.Marshal(map[string][][]byte{"messages": {nodetest.Random(120_000), nodetest.Random(120_000), nodetest.Random(120_000)}})
+			batch, err := json.Marshal(map[string][][]byte{"messages": {nodetest.Random(90_000), nodetest.Random(90_000)}})
 			must(t, err)
-			posting.Go(func() { post("/v1/topics/txs/batch?subscriber=true", batch) })
-			time.Sleep(5 * time.Millisecond)
-		}
-		began := time.Now()
-		if status := post("/v1/blocks?seq=1", nodetest.Random(4<<20)); status != 200 || time.Since(began) > time.Second {
-			t.Errorf("a publish got %d after %v", status, time.Since(began))
-		}
-		posting.Wait()
-	})
+			var waiting sync.WaitGroup
+			for range 400 {
+				waiting.Go(func() { post(strings.Replace(path, "PEER", m[2].Key().String(), 1), batch) })
+				time.Sleep(2 * time.Millisecond)
+			}
+			began := time.Now()
+			if status := post("/v1/blocks?seq=1", nodetest.Random(4<<20)); status != 200 || time.Since(began) > time.Second {
+				t.Errorf("beside %s a publish got %d after %v", path, status, time.Since(began))
+			}
+			waiting.Wait()
+		})
+	}
 }
 
 func TestPostsOverHTTPReachAnotherNodesStream(t *testing.T) {

@@ -221,15 +221,18 @@ func charge(r *http.Request, size int64) bool {
 	return u.pool.admit(u, min(size, maxCharge))
 }
 
-// chargeOf returns what a request counts for now.
-func chargeOf(r *http.Request) int64 {
-	u, counted := r.Body.(*upload)
-	if !counted {
-		return 0
+// holdForPeers lets a request keep its body while it waits for other nodes. All such leave room for the largest block.
+func (a api) holdForPeers(r *http.Request) (release func(), _ error) {
+	var size int64
+	if u, counted := r.Body.(*upload); counted {
+		u.pool.mu.Lock()
+		size = u.size
+		u.pool.mu.Unlock()
 	}
-	u.pool.mu.Lock()
-	defer u.pool.mu.Unlock()
-	return u.size
+	if !a.forPeers.TryAcquire(size) {
+		return nil, errNoRoom
+	}
+	return func() { a.forPeers.Release(size) }, nil
 }
 
 func (p *uploads) release(u *upload) {

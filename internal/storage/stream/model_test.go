@@ -202,7 +202,9 @@ func (m *model) read() bool {
 		e, ok, err := m.follower.NextBody()
 		switch st.Must(m, err); {
 		case !ok:
-			return false
+			if !m.fetchLost() {
+				return false
+			}
 		case e.Kind == stream.Conflict && m.branches > 1:
 			m.conflicts[e.Seq] = true
 			for _, hash := range e.Hashes {
@@ -217,6 +219,21 @@ func (m *model) read() bool {
 	}
 	m.Fatal("the stream repeats itself without end")
 	return false
+}
+
+// fetchLost stands in for the peers, and reports whether the stream was waiting for a version that its node has lost.
+func (m *model) fetchLost() (some bool) {
+	if !m.faults || m.prunes {
+		return false
+	}
+	wanted := m.on.Leases.WantedVersions()
+	for i, item := range m.tree {
+		if slices.Contains(wanted, st.After(item)) {
+			m.save(m.on, i)
+			some = true
+		}
+	}
+	return some
 }
 
 func (m *model) take(e *stream.Event) {

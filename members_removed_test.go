@@ -7,6 +7,23 @@ import (
 	"time"
 )
 
+// firstTenLeft is how long ago the first ten keys left. The others have just done so, and only the first has blocks.
+type firstTenLeft time.Duration
+
+func (ago firstTenLeft) SinceLeft(key Key) time.Duration {
+	if binary.BigEndian.Uint32(key[:]) < 10 {
+		return time.Duration(ago)
+	}
+	return 0
+}
+
+func (firstTenLeft) Count(key Key) uint64 {
+	if key == (Key{}) {
+		return 1
+	}
+	return 0
+}
+
 func TestAFullListOfFormerProducersForgetsOnlyThoseRemovedLongAgo(t *testing.T) {
 	t.Parallel()
 	keys := make([]Key, maxFormer+10)
@@ -14,12 +31,9 @@ func TestAFullListOfFormerProducersForgetsOnlyThoseRemovedLongAgo(t *testing.T) 
 		binary.BigEndian.PutUint32(keys[i][:], uint32(i))
 	}
 	const formerGrace = 2 * time.Hour
-	var r removals
-	began := time.Now()
 	trim := func(count int, after time.Duration) []Key {
-		return r.trim(slices.Clone(keys[:count]), began.Add(after), formerGrace, func(key Key) bool { return key == keys[0] })
+		return trimFormer(slices.Clone(keys[:count]), firstTenLeft(after), formerGrace)
 	}
-	trim(10, 0)
 	if kept := trim(MaxMembers+5, time.Hour); len(kept) != MaxMembers+5 {
 		t.Fatalf("%d are kept, though all may still have blocks elsewhere", len(kept))
 	}

@@ -191,7 +191,7 @@ func TestADeletedKeyStaysAFormerOne(t *testing.T) {
 		net.Network.Producers = newKeys(1)
 		net.Write()
 		removed := map[larkcast.Key]int64{key: time.Now().Add(-24 * time.Hour).Unix()}
-		must(t, datadir.SaveListed(m.Config.DataDir, datadir.Listed{Network: net.Network.Name, Producers: net.Network.Producers, Removed: removed}))
+		must(t, datadir.SaveListed(m.Config.DataDir, datadir.Listed{Network: net.Network.Name, Producers: net.Network.Producers, Dropped: removed}))
 		if former := m.Start().Members().Former; !slices.Equal(former, []larkcast.Key{key}) {
 			t.Errorf("the former producers are %v", former)
 		}

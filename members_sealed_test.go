@@ -139,6 +139,45 @@ func TestMembersThatAreSentBackDoNotTakeOverTheFilesRetiredKeys(t *testing.T) {
 	})
 }
 
+func TestMembersSentBackLeaveASealToTheFile(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 1)
+		net.Network.Retired = []larkcast.Retired{{Key: newKeys(1)[0], Seq: 8, Hash: larkcast.Hash{1}, Lineage: 1, Sealed: true}}
+		net.Write()
+		m := net.StartAll()[0]
+		must(t, m.SetMembers(m.Members()))
+		net.Network.Retired[0].Seq = 5
+		net.Write()
+		if must(t, m.Reload()); !slices.Equal(m.Members().Retired, net.Network.Retired) {
+			t.Errorf("once the file is mended, the members retire %v", m.Members().Retired)
+		}
+	})
+}
+
+func TestRetiringAtTheStatusEndsRaisesNoNote(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 1)
+		m := net.StartAll()[0]
+		m.MustPublish([]byte("one"))
+		m.MustPublish([]byte("two"))
+		_, err := m.PublishDraft(nodetest.Context(t), larkcast.Draft{Seq: 2, Body: []byte("another two"), Replace: true})
+		must(t, err)
+		m.MustPublish([]byte("three"))
+		ends := sealsOf(t, m, m.Key())
+		for _, entries := range [][]larkcast.Retired{ends, ends[1:]} {
+			net.Network.Producers, net.Network.Retired = newKeys(1), entries
+			net.Write()
+			must(t, m.Reload())
+			status, err := m.Status()
+			if must(t, err); hasNote(&status, "network_file") != (len(entries) == 1) {
+				t.Errorf("with %d entries the notes are %v", len(entries), status.Notes)
+			}
+		}
+	})
+}
+
 func TestAnIncompleteRetiredMemberIsRefused(t *testing.T) {
 	t.Parallel()
 	nodetest.Virtual(t, func(t *testing.T) {

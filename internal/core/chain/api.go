@@ -13,6 +13,7 @@ import (
 
 // The types of the parts that the chain's users meet.
 type (
+	Exclusion     = catchup.Exclusion
 	Declined      = catchup.Declined
 	Request       = publish.Request
 	Opening       = publish.Opening

@@ -126,6 +126,9 @@ func TestSealAboveUnspreadBlocksGivesOneGap(t *testing.T) {
 	if blocks, gap := joiner.firstGap(); blocks > 0 || gap.Seq != 1 || gap.Last != 21 {
 		t.Errorf("%d blocks come, and a gap from %d to %d", blocks, gap.Seq, gap.Last)
 	}
+	if excluded := joiner.Status().Excluded; len(excluded) != 1 || excluded[0].MissingEnd == nil {
+		t.Errorf("the status does not name the missing end: %+v", excluded)
+	}
 }
 
 func TestSealKeepsTheHeaderOfARejectedEnd(t *testing.T) {
@@ -259,5 +262,17 @@ func TestSealedKeysBaseReachesAValidator(t *testing.T) {
 	validator.start()
 	if _, gap := validator.firstGap(); gap.Seq != 1 || gap.Last < 3 || sentry.Status().Proposed > 0 {
 		t.Errorf("the gap is from %d to %d, and the sentry says %+v", gap.Seq, gap.Last, sentry.Status())
+	}
+}
+
+func TestRetiredTooEarlyKeepsWhatTrustedNodesHold(t *testing.T) {
+	t.Parallel()
+	a := newAgreeing(t)
+	a.give(a.nodes, network.Members{Producers: a.remaining(), Retired: []network.Retired{network.EndAt(a.history[0])}})
+	a.run(20 * time.Second)
+	for _, n := range []*node{a.plain, a.hidden} {
+		if a.rejoin(n); !n.holds(a.history...) {
+			t.Errorf("node %d is ready with %v", n.index, n.Store.Ranges(a.nodes[0].key))
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -161,11 +162,11 @@ func (r *theftRun) wantDelivered(nodes ...*node) {
 		r.readers = append(slices.Clip(r.readers), r.newReader(n))
 	}
 	// A stream holds back blocks for half the grace if its node lacks the branch that the reader was on.
-	// Each gap takes a search of its own.
+	// Each gap takes a search of its own, and one for a block of which only the header is left waits for its body first.
 	began := r.clock.Now()
 	for _, reader := range r.readers {
 		for reader.lacking() != nil {
-			if r.pass(time.Second); r.clock.Now() > max(began, reader.lastGap)+inReachFor+grace/2 {
+			if r.pass(time.Second); r.clock.Now() > max(began, reader.lastGap)+inReachFor+max(grace/2, log.StaleAfter) {
 				r.fail("never delivered: %s at node %d, which says %+v", describe(reader.lacking()), reader.at.index, reader.at.Status())
 			}
 		}
@@ -173,19 +174,27 @@ func (r *theftRun) wantDelivered(nodes ...*node) {
 }
 
 // wantQuiet checks that no node awaits a block of a sealed key, or goes on fetching its headers.
+// A search that a reader has left behind may last for another minute.
 func (r *theftRun) wantQuiet() {
 	r.pass(inReachFor)
-	for i := range r.hosts {
-		r.hosts[i].asked = 0
+	// One that lacks part of the history may still ask each peer again, ever more seldom.
+	asks := func(n *node) bool { return r.hosts[n.index].sealed && r.hosts[n.index].asked > 2*len(r.nodes) }
+	for began := r.clock.Now(); ; {
+		for i := range r.hosts {
+			r.hosts[i].asked = 0
+		}
+		r.pass(inReachFor)
+		honest := r.honest()
+		i := slices.IndexFunc(honest, asks)
+		if i < 0 {
+			break
+		} else if n := honest[i]; r.clock.Now()-began > log.StaleAfter {
+			r.fail("never quiet: node %d has asked %d times in %v", n.index, r.hosts[n.index].asked, inReachFor)
+		}
 	}
-	r.pass(inReachFor)
 	for _, n := range r.honest() {
 		if s := n.Status(); s.BacklogBlocks > 0 {
 			r.fail("still awaited: node %d says %+v", n.index, s)
-		}
-		// One that lacks part of the history may still ask each peer again, ever more seldom.
-		if at := r.hosts[n.index]; at.sealed && at.asked > 2*len(r.nodes) {
-			r.fail("never quiet: node %d has asked %d times in %v", n.index, at.asked, inReachFor)
 		}
 	}
 }

@@ -45,7 +45,7 @@ func sampleFolder(t *testing.T) string {
 	dir, keys := t.TempDir(), []ident.Key{ident.KeyOf(sampleKey)}
 	must(t, WriteKey(dir, sampleKey))
 	must(t, SavePeers(dir, []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7400"), netip.MustParseAddrPort("[2001:db8::1]:17")}))
-	must(t, SaveMembers(dir, "test", Membership{Members: network.Members{Producers: keys, Voters: keys}}))
+	must(t, SaveMembers(dir, "test", network.Members{Producers: keys, Voters: keys}))
 	must(t, SaveBans(dir, map[ident.Key]time.Time{keys[0]: time.Unix(2e9, 0), {1}: time.Unix(3e9, 0)}))
 	for _, read := range readers {
 		_, err := read(dir)

@@ -11,8 +11,9 @@ import (
 type Listed struct {
 	Network   string      `json:"network"`
 	Producers []ident.Key `json:"producers"`
-	// Removed is when producers have lately left, in seconds since 1970.
-	Removed map[ident.Key]int64 `json:"removed,omitempty"`
+	// Dropped has the producers that have left without an entry in any list. Only earlier releases read the values,
+	// which say when, in seconds since 1970.
+	Dropped map[ident.Key]int64 `json:"removed,omitempty"`
 }
 
 // LastListed returns what SaveListed wrote for the network of a name. The node does without a file that cannot be read.

@@ -18,21 +18,15 @@ import (
 // It is made after the members file and removed before it, so no crash leaves it alone.
 const membersMarker = MembersFile + ".expected"
 
-// Membership is the members that the application has set.
-type Membership struct {
-	network.Members
-	// Removed is when some of the former producers left the list, in seconds since 1970.
-	Removed map[ident.Key]int64 `json:"removed,omitempty"`
-}
-
 // savedMembers is the shape of the members file.
 type savedMembers struct {
 	Network string `json:"network"`
-	Membership
+	network.Members
+	Removed map[ident.Key]int64 `json:"removed,omitempty"` // only earlier releases write it
 }
 
 // Members returns what SaveMembers wrote for the network of a name, or nil if none are set.
-func Members(dir, name string) (*Membership, error) {
+func Members(dir, name string) (*network.Members, error) {
 	path, marker := filepath.Join(dir, MembersFile), filepath.Join(dir, membersMarker)
 	var saved savedMembers
 	err := readChecked(path, func(content []byte) error {
@@ -53,15 +47,15 @@ func Members(dir, name string) (*Membership, error) {
 		err = fmt.Errorf("%s holds the members of the network %s", path, network.Spell(saved.Network))
 	case err == nil:
 		_ = mark(marker) // earlier releases made none; on a full disk the next start tries again
-		return &saved.Membership, nil
+		return &saved.Members, nil
 	}
 	return nil, fmt.Errorf("%w: restore that file, or remove it and %s, and have the application set the members again", err, marker)
 }
 
 // SaveMembers replaces the members of the network of a name. After an error the old ones are
 // still saved, unless it wraps durable.ErrUnknown.
-func SaveMembers(dir, name string, members Membership) error {
-	text, err := json.Marshal(savedMembers{name, members})
+func SaveMembers(dir, name string, members network.Members) error {
+	text, err := json.Marshal(savedMembers{Network: name, Members: members})
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/bulk/latency"
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/chain/publish"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
@@ -41,10 +42,10 @@ func (n Node) retiredNotes(s *chain.Status) (notes []Note) {
 		declined := slices.ContainsFunc(s.Declined, func(d chain.Declined) bool { return d.Header.Producer == r.Key })
 		if last := n.Store.Latest(r.Key); caughtUp && !declined && last != nil && last.Seq < r.Seq {
 			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file or the members retire %s at block %d, but the last block that this node "+
-				"has found is %d, with hash %s. If no node that is away has a later one, mend the entry.", r.Key, r.Seq, last.Seq, last.Hash)})
+				"has found is %d. If no node that is away has a later one, mend the entry.", r.Key, r.Seq, last.Seq)})
 		}
 		lacking := n.Store.Find(r.Key, r.Seq, r.Hash) == nil
-		if held := n.Store.Preferred(r.Key, r.Seq); held != nil && held.Hash != r.Hash && (held.Replaces || lacking) {
+		if held := n.Store.Preferred(r.Key, r.Seq); held != nil && held.Hash != r.Hash && (lacking || held.Replaces && !n.leadsToAnEnd(held)) {
 			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file or the members retire %s at block %d with hash %s, but that block has hash %s here. "+
 				"Once the key is sealed, nodes that lack it will not take it. Mend the entry, unless it names the version that was confirmed.", r.Key, r.Seq, r.Hash, held.Hash)})
 		} else if !lacking && !slices.ContainsFunc(n.Store.Versions(r.Key, r.Seq), r.Names) {
@@ -53,6 +54,31 @@ func (n Node) retiredNotes(s *chain.Status) (notes []Note) {
 		}
 	}
 	return notes
+}
+
+// leadsToAnEnd reports whether a held block is one of its key's named ends, or an ancestor of one.
+func (n Node) leadsToAnEnd(h *block.Header) bool {
+	return slices.ContainsFunc(n.Store.KeyState(h.Producer).Ends, func(end network.Retired) bool {
+		return slices.ContainsFunc(n.Store.Versions(end.Key, end.Seq), func(top *block.Header) bool { return end.Names(top) && n.Store.DescendsFrom(top, h) })
+	})
+}
+
+// exclusionNote says why the node does not take a block that a peer holds. Under a seal that block may be a thief's,
+// so the note does not offer it in place of an end that is missing.
+func exclusionNote(e chain.Exclusion) Note {
+	h := e.Header
+	if end := e.MissingEnd; end != nil {
+		return Note{"block_excluded", fmt.Sprintf("The key %s is sealed at block %d, with hash %s, and no peer has shown that block's header or its parent's. So this node cannot tell "+
+			"which of the blocks below are its ancestors, and streams get a gap for them. Bring back a node that has that block, or name an earlier one that you know to be the owner's.", h.Producer, end.Seq, end.Hash)}
+	}
+	taken := fmt.Sprintf("none of its blocks after %d", e.After)
+	if e.After == 0 {
+		taken = "none of its blocks until an end is named"
+	} else if h.Seq <= e.After {
+		taken = "only the blocks that lead to one of its known ends"
+	}
+	return Note{"block_excluded", fmt.Sprintf("A peer holds block %d of %s, with hash %s and lineage %s, and it may have been confirmed. "+
+		"That key is no longer a producer here, and the node takes %s. %s", h.Seq, h.Producer, h.Hash, network.EndAt(h).Lineage, taken, Including)}
 }
 
 // PublishNotes says what keeps this node's blocks from being confirmed.

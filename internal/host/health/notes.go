@@ -76,12 +76,7 @@ func producerNotes(s *chain.Status) (notes []Note) {
 			"Nodes that do not list those keys get neither their blocks nor their seals. Give every node the same `former` and `retired` entries.", s.Omitted)})
 	}
 	for _, e := range s.Excluded {
-		taken := fmt.Sprintf("none of its blocks after %d", e.After)
-		if e.Header.Seq <= e.After {
-			taken = "only the blocks that lead to one of its known ends"
-		}
-		notes = append(notes, Note{"block_excluded", fmt.Sprintf("A peer holds block %d of %s, with hash %s and lineage %s, and it may have been confirmed. "+
-			"That key is no longer a producer here, and the node takes %s. %s", e.Header.Seq, e.Header.Producer, e.Header.Hash, network.EndAt(e.Header).Lineage, taken, Including)})
+		notes = append(notes, exclusionNote(e))
 	}
 	for _, last := range s.Evicted {
 		notes = append(notes, Note{"blocks_evicted", fmt.Sprintf("A peer knows of blocks of %s up to %d, has removed that key, and holds none of them. "+

@@ -18,7 +18,7 @@ func changeMembers(dir string) (told []outcome) {
 			told = append(told, outcomeOf(datadir.RemoveMembers(dir)))
 			continue
 		}
-		members := datadir.Membership{Members: network.Members{Producers: make([]ident.Key, size), Voters: []ident.Key{}}}
+		members := network.Members{Producers: make([]ident.Key, size), Voters: []ident.Key{}}
 		told = append(told, outcomeOf(datadir.SaveMembers(dir, "net", members)))
 		if found, err := savedSize(dir); err == nil && !slices.Contains(possibleSizes(told), found) {
 			return append(told, wrong)

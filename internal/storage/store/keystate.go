@@ -157,6 +157,17 @@ func (s *Store) KeyState(key ident.Key) KeyState {
 // SealTime returns the SealAt of a key's state.
 func (s *Store) SealTime(key ident.Key) env.Time { return s.KeyState(key).SealAt }
 
+// SinceLeft returns for how long the node has run since it learned that a key had left, as of its last pruning or save.
+// It is zero for a listed key.
+func (s *Store) SinceLeft(key ident.Key) time.Duration {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if d, left := s.index.departures.byKey[key]; left {
+		return max(0, s.index.clock-d.Left)
+	}
+	return 0
+}
+
 // Departure returns a value that tells one departure of a key from another, and is greater for a later one. No pause changes it.
 func (s *Store) Departure(key ident.Key) time.Duration {
 	s.mu.RLock()

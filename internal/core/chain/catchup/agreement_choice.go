@@ -162,7 +162,7 @@ func (ag *Agreement) stateOf(key ident.Key) wire.KeyState {
 			s.Ends = append(s.Ends, wire.KeyEnd{Seq: r.Seq, Hash: r.Hash, Lineage: uint64(r.Lineage), Listed: true})
 		}
 	}
-	if s.Sealed && len(s.Ends) > 0 {
+	if s.Sealed {
 		return s
 	}
 	for _, h := range ag.node.Store.BranchEnds(key, wire.MaxKeyEnds-len(s.Ends)) {

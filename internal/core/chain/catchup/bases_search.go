@@ -173,7 +173,7 @@ func (bs *Bases) seekBase(l *log.Log, respondents peers.Respondents) {
 	if !v.disputed || v.offered && len(bases) <= v.holders {
 		return
 	}
-	if l.Retired != nil && l.Through >= l.Retired[0].Seq {
+	if l.Retired != nil && l.Through >= bs.endings.LastTaken(l) {
 		o.search.state = refused // what peers have pruned is no part of the history
 		return
 	}
@@ -317,7 +317,7 @@ func (bs *Bases) Anchor(l *log.Log, from *peer.Peer, h *block.Header) bool {
 	case decides && (o.proposal == nil || bs.weigh(l, h)): // genuine has kept and weighed a header of the node's own key
 	case agreed:
 		if l.Retired != nil {
-			proposed = min(proposed, max(l.Retired[0].Seq, l.Through)+1)
+			proposed = min(proposed, max(bs.endings.LastTaken(l), l.Through)+1)
 		}
 		bs.logs.BeginAfter(l, proposed-1, hashIn(h, proposed-1))
 		if bs.node.Store.Begun() {

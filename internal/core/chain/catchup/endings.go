@@ -187,18 +187,19 @@ func (es *Endings) Ignores(l *log.Log, from *peer.Peer, h *block.Header) bool {
 }
 
 // LastTaken returns the highest number that the node takes of a producer that may not publish any more.
+// An end without a seal may have been read on a node that lagged, so it does not cut off what most trusted nodes hold.
 func (es *Endings) LastTaken(l *log.Log) uint64 {
-	switch {
-	case l.Unlisted:
+	if l.Unlisted {
 		return l.Through
-	case len(l.Retired) > 0:
-		return l.Retired[0].Seq
 	}
 	last := l.Top
+	if l.Retired != nil {
+		last = l.Retired[0].Seq
+	}
 	if agreed := es.agreedEnds(l); len(agreed) > 0 {
 		last = max(last, agreed[0].Seq)
 	}
-	if es.Sealed(l) {
+	if l.Retired != nil || es.Sealed(l) {
 		return last
 	}
 	return max(last, es.closures.Of(l).end)

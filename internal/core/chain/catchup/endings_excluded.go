@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -18,6 +19,8 @@ type Exclusion struct {
 	After uint64
 	// Header is the highest of them. It is genuine. If it is not above After, its key is sealed and no hash names it.
 	Header *block.Header
+	// MissingEnd is a named end above it to which the node has found no way, or nil.
+	MissingEnd *network.Retired
 
 	noted env.Time
 }
@@ -94,6 +97,18 @@ func (es *Endings) SeekExcluded(r *peers.Row, h wire.Head) {
 	}
 }
 
+// missingEnd returns a named end well above a number, if the node has seen neither its header nor its parent's.
+func (es *Endings) missingEnd(l *log.Log, seq uint64) *network.Retired {
+	p := es.proofOf(l)
+	for _, end := range l.Retired {
+		seen := len(p.links[end.Seq-1])+len(p.links[end.Seq-2]) > 0 || slices.ContainsFunc(es.node.Store.Between(l.Key, end.Seq-1, end.Seq), linkOf(end).leadsTo)
+		if end.Seq > seq+1 && !seen {
+			return &end
+		}
+	}
+	return nil
+}
+
 // Exclusions returns some of the exclusions that stand. One lapses with the retention window, unless a peer shows it again.
 func (es *Endings) Exclusions() (some []Exclusion) {
 	es.excluding = slices.DeleteFunc(es.excluding, func(l *log.Log) bool {
@@ -107,7 +122,7 @@ func (es *Endings) Exclusions() (some []Exclusion) {
 		}
 		for _, e := range [...]*Exclusion{closed.beyond, closed.unnamed} {
 			if e != nil && len(some) < log.MaxNamed && (e == closed.beyond || es.leavesOut(l, e.Header) && !es.walking(l)) {
-				some = append(some, Exclusion{After: last, Header: e.Header})
+				some = append(some, Exclusion{After: last, Header: e.Header, MissingEnd: es.missingEnd(l, e.Header.Seq)})
 			}
 		}
 		return closed.beyond == nil && closed.unnamed == nil

@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -35,6 +36,10 @@ type link struct {
 	seq     uint64
 	hash    ident.Hash
 	lineage block.LongLineage
+}
+
+func linkOf(end network.Retired) link {
+	return link{end.Seq, end.Hash, block.LongLineage{Short: block.Ref(end.Lineage)}}
 }
 
 func parentOf(h *block.Header) link { return link{h.Seq - 1, h.Prev, h.ParentLineage()} }
@@ -82,7 +87,7 @@ func (es *Endings) Name(l *log.Log, seq uint64, hash ident.Hash) {
 func (es *Endings) proofOf(l *log.Log) *proof {
 	var roots []link
 	for _, r := range slices.Concat(l.Retired, es.agreedEnds(l)) {
-		roots = append(roots, link{r.Seq, r.Hash, block.LongLineage{Short: block.Ref(r.Lineage)}})
+		roots = append(roots, linkOf(r))
 	}
 	if h := es.logs.Latest(l); h != nil && len(l.Retired) == 0 {
 		roots = append(roots, link{h.Seq, h.Hash, h.LongLineage()}, parentOf(h))
@@ -222,7 +227,7 @@ func (es *Endings) descend(l *log.Log, p *proof, from *peer.Peer, page []*block.
 		}
 		if p.frontier = slices.DeleteFunc(p.frontier, func(k link) bool { return k.names(h) }); !known && parent.seq > 0 {
 			p.add(parent)
-			further = true
+			further = further || !slices.ContainsFunc(es.node.Store.Versions(l.Key, parent.seq), parent.names)
 		}
 	}
 	return page, further

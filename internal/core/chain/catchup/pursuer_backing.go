@@ -40,7 +40,8 @@ func (pu *Pursuer) weighParts(l *log.Log, respondents peers.Respondents) {
 		}
 	}
 	if b.Confirmable = pu.pursuits.Of(l).confirmable; l.Retired != nil {
-		b.End, b.Confirmable = l.Retired[0].Seq, l.Retired[0].Seq
+		b.End = pu.endings.LastTaken(l)
+		b.Confirmable = b.End
 	}
 	if part, told := quorum.Median(parts, respondents.Count); told {
 		unheard := pu.shortOfPanel((*peers.Row).HasSay)

@@ -35,7 +35,7 @@ func (pu *Pursuer) NoteHead(l *log.Log, r *peers.Row, h wire.Head, aim bool) {
 		}
 	} else {
 		cl = &peers.Claim{Head: h, Row: r, Agreed: r.AsOf, Served: pu.node.Now()}
-		if pu.resting(l, cl) || !pu.lacks(l, cl, h.Top) || !pu.heads.AddClaim(l, cl) {
+		if pu.resting(l, cl) && !pu.disputesBase(l, cl) || !pu.lacks(l, cl, h.Top) || !pu.heads.AddClaim(l, cl) {
 			return
 		}
 	}
@@ -71,6 +71,9 @@ func (pu *Pursuer) NoteHead(l *log.Log, r *peers.Row, h wire.Head, aim bool) {
 
 // toList returns what the peer may have up to a number that the node needs and knows no holder of.
 func (pu *Pursuer) toList(l *log.Log, cl *peers.Claim, last uint64) (spans []wire.Span, forks bool) {
+	if pu.resting(l, cl) {
+		return nil, false
+	}
 	first := pu.heads.First(cl)
 	last = min(last, pu.endings.Ceiling(l))
 	if cl.Through == l.Through && l.Below == 0 {
@@ -104,7 +107,7 @@ func (pu *Pursuer) toList(l *log.Log, cl *peers.Claim, last uint64) (spans []wir
 
 // lacks reports whether the peer may have something up to a number that this node needs.
 func (pu *Pursuer) lacks(l *log.Log, cl *peers.Claim, last uint64) bool {
-	if l.Retired != nil || pu.heads.First(cl) <= l.Through+1 { // otherwise the claim may yet move the base
+	if !pu.disputesBase(l, cl) {
 		last = min(last, pu.endings.Ceiling(l))
 	}
 	if l.Through < min(last, cl.Through) || pu.wants.Owes(l, 0, min(last, cl.Last())) {
@@ -128,7 +131,7 @@ func (pu *Pursuer) listing(l *log.Log, chosen bool) int {
 // pursue asks a claim's peer for headers if it is time to, and reports whether it did.
 func (pu *Pursuer) pursue(l *log.Log, cl *peers.Claim) bool {
 	now, p := pu.node.Now(), cl.Row.Peer
-	if !cl.Idle(now) || cl.Expired() && cl.Asked >= cl.Row.Heard || pu.resting(l, cl) {
+	if !cl.Idle(now) || cl.Expired() && cl.Asked >= cl.Row.Heard {
 		return false
 	}
 	spans, forks := pu.toList(l, cl, cl.Top)

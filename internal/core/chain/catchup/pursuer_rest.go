@@ -44,19 +44,22 @@ func (pu *Pursuer) noteEmpty(l *log.Log, cl *peers.Claim) {
 }
 
 // restOf returns the last rest of a claim's peer, if neither side has changed since.
-// An initial sync hears every peer out, and so does the question of where the history begins.
+// An initial sync hears every peer out.
 func (pu *Pursuer) restOf(l *log.Log, cl *peers.Claim) (_ rest, stands bool) {
 	r, found := pu.rests.Get(cl.Row.Peer)[l]
 	if !found || !r.describes(cl) || !pu.endings.Sealed(l) || r.asked <= pu.endings.Changed(l) || pu.node.Sync.Starting() {
 		return rest{}, false
 	}
-	if next := l.Through + 1; pu.heads.First(cl) > next && (l.Retired == nil || next <= l.Retired[0].Seq) {
-		return rest{}, false
-	}
 	return r, true
 }
 
-// resting reports whether a claim is not pursued for now.
+// disputesBase reports whether a claim says that the next block is gone. It is a vote on the base even if it rests.
+func (pu *Pursuer) disputesBase(l *log.Log, cl *peers.Claim) bool {
+	next := l.Through + 1
+	return pu.heads.First(cl) > next && (l.Retired == nil || next <= pu.endings.LastTaken(l))
+}
+
+// resting reports whether a claim's peer is not asked for blocks for now.
 func (pu *Pursuer) resting(l *log.Log, cl *peers.Claim) bool {
 	r, stands := pu.restOf(l, cl)
 	return stands && pu.node.Now()-r.asked < r.pause

@@ -147,6 +147,19 @@ func (s *Store) KeyState(key ident.Key) KeyState {
 	if !left {
 		return KeyState{Phase: KeyListed, SealAt: env.Never}
 	}
+	return s.stateOf(&d)
+}
+
+// EachKeyState calls each for the keys that have left, in no order. each must not call the store.
+func (s *Store) EachKeyState(each func(ident.Key, KeyState)) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for key, d := range s.index.departures.byKey {
+		each(key, s.stateOf(&d))
+	}
+}
+
+func (s *Store) stateOf(d *departure) KeyState {
 	state := KeyState{Phase: KeyOpen, SealAt: d.SealAt + s.index.departures.paused - s.epoch, Ends: d.ends, Revocable: d.Revocable}
 	if d.Sealed {
 		state.Phase = KeySealed

@@ -2,9 +2,9 @@ package catchup
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -28,41 +28,79 @@ type candidates struct {
 	seals            int // in all
 	// crowded says that there are more keys than maxFilled.
 	crowded bool
+
+	// chosen and omitted are the last choice among those and the keys with retained blocks or a header, which were these.
+	retained, signed, chosen []ident.Key
+	omitted                  int
 }
 
-// listCandidates follows a change of the lists. It sorts only the times of leaving, which many keys share.
-func (ag *Agreement) listCandidates() *candidates {
-	c := new(candidates)
-	sealed, unsealed, all := map[env.Time][]ident.Key{}, map[env.Time][]ident.Key{}, 0
-	for _, key := range ag.departed() {
-		byTime := unsealed
-		if ag.statesSeal(key) {
-			byTime = sealed
-			c.seals++
-		} else if ag.lists.IsProducer(key) {
-			continue
-		}
-		at := ag.node.Store.SealTime(key)
-		byTime[at] = append(byTime[at], key)
-		all++
+// departedKey is a key with the time at which it is sealed, which follows that of its leaving.
+type departedKey struct {
+	key    ident.Key
+	sealAt env.Time
+}
+
+func latestFirst(a, b departedKey) int {
+	if a.sealAt != b.sealAt {
+		return cmp.Compare(b.sealAt, a.sealAt)
 	}
-	c.sealed, c.unsealed, c.crowded = latestFirst(sealed, maxStated), latestFirst(unsealed, maxFilled), all > maxFilled
+	return a.key.Compare(b.key)
+}
+
+// latestKeys finds the keys that left last among hundreds of thousands, without sorting them all.
+type latestKeys struct {
+	most    int
+	keys    []departedKey
+	trimmed bool // the first most of keys are sorted
+}
+
+// admits reports whether a key may be among the latest.
+func (l *latestKeys) admits(k departedKey) bool {
+	return !l.trimmed || latestFirst(k, l.keys[l.most-1]) < 0
+}
+
+func (l *latestKeys) add(k departedKey) {
+	if l.keys = append(l.keys, k); len(l.keys) == 2*l.most {
+		slices.SortFunc(l.keys, latestFirst)
+		l.keys, l.trimmed = l.keys[:l.most], true
+	}
+}
+
+func (l *latestKeys) sorted() (keys []ident.Key) {
+	slices.SortFunc(l.keys, latestFirst)
+	for _, k := range l.keys[:min(len(l.keys), l.most)] {
+		keys = append(keys, k.key)
+	}
+	return keys
+}
+
+// listCandidates follows a change of the lists.
+func (ag *Agreement) listCandidates() *candidates {
+	c, all := new(candidates), 0
+	sealed, unsealed := latestKeys{most: maxStated}, latestKeys{most: maxFilled}
+	ag.node.Store.EachKeyState(func(key ident.Key, state store.KeyState) {
+		k := departedKey{key, state.SealAt}
+		if all++; state.Phase == store.KeySealed && ag.statesSeal(key, state) {
+			if c.seals++; sealed.admits(k) {
+				sealed.add(k)
+			}
+		} else if unsealed.admits(k) && ag.statesDeparture(key) {
+			unsealed.add(k)
+		}
+	})
+	c.sealed, c.unsealed, c.crowded = sealed.sorted(), unsealed.sorted(), all > maxFilled
 	return c
 }
 
-// departed returns each key that has left once.
-func (ag *Agreement) departed() []ident.Key {
-	keys := ag.node.Network.Departed()
-	former := len(ag.node.Network.Former)
-	slices.SortFunc(keys[former:], ident.Key.Compare)
-	return slices.Compact(keys)
+// statesDeparture reports whether this node says that a key has left. It passes on the others' word too, but not against its own lists.
+func (ag *Agreement) statesDeparture(key ident.Key) bool {
+	return !ag.lists.IsProducer(key) && (ag.listsDeparture(key) || len(ag.facts[key]) > 0)
 }
 
-func latestFirst(byTime map[env.Time][]ident.Key, most int) (keys []ident.Key) {
-	for _, at := range slices.Backward(slices.Sorted(maps.Keys(byTime))) {
-		keys = append(keys, byTime[at][:min(len(byTime[at]), most-len(keys))]...)
-	}
-	return keys
+// listsDeparture reports whether the node's own lists have a key as a former or retired one.
+func (ag *Agreement) listsDeparture(key ident.Key) bool {
+	_, former := slices.BinarySearchFunc(ag.lists.Former, key, ident.Key.Compare)
+	return former || len(ag.ownEntries(key)) > 0
 }
 
 // choose returns the keys to speak of, the sealed ones first, and how many with a seal or retained blocks it has left out.
@@ -74,48 +112,46 @@ func (ag *Agreement) choose() (keys []ident.Key, omitted int) {
 		return slices.Concat(c.sealed, c.unsealed), 0
 	}
 	retained, signed := ag.departedSigners()
+	if c.chosen != nil && slices.Equal(retained, c.retained) && slices.Equal(signed, c.signed) {
+		return c.chosen, c.omitted
+	}
+	isSealed := func(key ident.Key) bool { return ag.statesSeal(key, ag.node.Store.KeyState(key)) }
 	var sealed, unsealed []ident.Key
-	chosen, needed := map[ident.Key]bool{}, c.seals
+	chosen := map[ident.Key]bool{}
 	fill := func(limit int, keys []ident.Key) {
 		for _, key := range keys {
 			if len(chosen) >= limit || chosen[key] {
 				continue
 			}
-			chosen[key] = true
-			if ag.statesSeal(key) {
+			if chosen[key] = true; isSealed(key) {
 				sealed = append(sealed, key)
 			} else {
 				unsealed = append(unsealed, key)
 			}
 		}
 	}
-	for _, key := range retained {
-		if !ag.statesSeal(key) {
-			needed++
-		}
-	}
 	fill(maxStated, slices.Concat(retained, c.sealed))
-	omitted = needed - len(chosen)
+	c.omitted = c.seals + len(retained) - log.Count(retained, isSealed) - len(chosen)
 	fill(maxFilled, slices.Concat(signed, c.unsealed))
-	return append(sealed, unsealed...), omitted
+	c.retained, c.signed, c.chosen = retained, signed, append(sealed, unsealed...)
+	return c.chosen, c.omitted
 }
 
 // departedSigners returns the keys that have left and of which the node retains blocks, and those of which it has only a header.
 // Sealed ones come first in each, and then those that left last.
 func (ag *Agreement) departedSigners() (retained, signed []ident.Key) {
-	type signer struct {
-		key  ident.Key
-		rank env.Time
-	}
-	var all []signer
+	var all []departedKey
 	for _, l := range ag.logs.Within(ident.Subtree{}) {
-		if ag.statesSeal(l.Key) {
-			all = append(all, signer{l.Key, env.Never})
-		} else if l.Closed() && !l.Unlisted && !ag.lists.IsProducer(l.Key) {
-			all = append(all, signer{l.Key, ag.node.Store.SealTime(l.Key)})
+		if !l.Closed() {
+			continue
+		}
+		if state := ag.node.Store.KeyState(l.Key); ag.statesSeal(l.Key, state) {
+			all = append(all, departedKey{l.Key, env.Never})
+		} else if ag.statesDeparture(l.Key) {
+			all = append(all, departedKey{l.Key, state.SealAt})
 		}
 	}
-	slices.SortStableFunc(all, func(a, b signer) int { return cmp.Compare(b.rank, a.rank) })
+	slices.SortFunc(all, latestFirst)
 	for _, s := range all {
 		if _, holds := ag.node.Store.RangeFrom(s.key, 0); holds {
 			retained = append(retained, s.key)
@@ -145,17 +181,16 @@ func (ag *Agreement) listsSeal(key ident.Key) bool {
 
 // statesSeal reports whether this node says that a key is sealed. A seal outlasts its entries, so it goes on saying that until
 // its own lists have the key as a producer. If it repeated the others' seal even then, no key could be opened again.
-func (ag *Agreement) statesSeal(key ident.Key) bool {
-	state := ag.node.Store.KeyState(key)
+func (ag *Agreement) statesSeal(key ident.Key, state store.KeyState) bool {
 	return ag.listsSeal(key) || state.Phase == store.KeySealed && !state.Revocable && !ag.lists.IsProducer(key)
 }
 
 // stateOf leaves out the time, which is filled in for each answer. The ends in the node's own lists come before those that it has
 // from the others, so that a wrong end can be mended.
-func (ag *Agreement) stateOf(key ident.Key) wire.KeyState {
-	s, entries := wire.KeyState{Key: key, Sealed: ag.statesSeal(key)}, ag.ownEntries(key)
+func (ag *Agreement) stateOf(key ident.Key, state store.KeyState) wire.KeyState {
+	s, entries := wire.KeyState{Key: key, Sealed: ag.statesSeal(key, state)}, ag.ownEntries(key)
 	if s.Sealed && (!ag.listsSeal(key) || entries[0].Seq == 0) {
-		entries = ag.node.Store.KeyState(key).Ends
+		entries = state.Ends
 	}
 	for _, r := range entries {
 		if r.Seq > 0 && len(s.Ends) < wire.MaxKeyEnds {

@@ -69,7 +69,8 @@ func (ag *Agreement) refresh() {
 	}
 	var changes []stated
 	for _, key := range keys {
-		s, since, sealAt := ag.stateOf(key), ag.node.Store.Departure(key), ag.node.Store.SealTime(key)
+		state := ag.node.Store.KeyState(key)
+		s, since, sealAt := ag.stateOf(key, state), ag.node.Store.Departure(key), state.SealAt
 		if i, known := gone[key]; known {
 			was := &st.states[i]
 			if delete(gone, key); sameState(&was.state, &s) && was.since == since {

@@ -61,12 +61,12 @@ func (f fact) sum() uint64 {
 	return wire.FactSum(f.Key, f.Sealed, wire.KeyEnd{Seq: f.Seq, Hash: f.Hash, Lineage: uint64(f.Lineage), Listed: !f.held})
 }
 
-// setFacts replaces the facts of a key, and reports whether that has changed the lists.
-func (t *tally) setFacts(key ident.Key, facts []fact) (relisted bool) {
+// setFacts replaces the facts of a key, and returns the entries that it has added to those which shape the lists, or taken from them.
+func (t *tally) setFacts(key ident.Key, facts []fact) (changed []network.Retired) {
 	slices.SortFunc(facts, fact.compare)
 	old := t.facts[key]
 	if slices.Equal(old, facts) {
-		return false
+		return nil
 	}
 	add := func(some, except []fact, sign uint64) {
 		for _, f := range some {
@@ -75,7 +75,7 @@ func (t *tally) setFacts(key ident.Key, facts []fact) (relisted bool) {
 			}
 			part := sign * f.sum()
 			if t.sum += part; !f.held {
-				t.listedSum, relisted = t.listedSum+part, true
+				t.listedSum, changed = t.listedSum+part, append(changed, f.Retired)
 			}
 		}
 	}
@@ -90,7 +90,7 @@ func (t *tally) setFacts(key ident.Key, facts []fact) (relisted bool) {
 	if t.facts[key] = facts; len(facts) == 0 {
 		delete(t.facts, key)
 	}
-	return relisted
+	return changed
 }
 
 // listed returns the facts that shape the lists, in no order of keys.
@@ -107,22 +107,33 @@ func (t *tally) listed() (entries []network.Retired) {
 
 // Network returns the node's lists with what is agreed. Only a seal takes a key from the node's own producers.
 func (ag *Agreement) Network() *network.Network {
-	if len(ag.facts) == 0 {
-		return ag.lists
-	}
 	m := network.Members{Producers: ag.lists.Producers}
 	for _, r := range ag.listed() {
 		switch {
-		case !r.Sealed && ag.lists.IsProducer(r.Key):
+		case !ag.addsToLists(r):
 		case r == network.Retired{Key: r.Key}:
 			m.Former = append(m.Former, r.Key)
 		default:
 			m.Retired = append(m.Retired, r)
 		}
 	}
+	if len(m.Former)+len(m.Retired) == 0 {
+		return ag.lists
+	}
 	n := ag.lists.With(m)
 	n.Voters = ag.lists.Voters
 	return n
+}
+
+// addsToLists reports whether an agreed entry changes the node's own lists. Mostly it has the same file, and a relisting can take long.
+func (ag *Agreement) addsToLists(r network.Retired) bool {
+	switch r {
+	case network.Retired{Key: r.Key}:
+		return !ag.lists.IsProducer(r.Key) && !ag.listsDeparture(r.Key)
+	case network.Retired{Key: r.Key, Sealed: true}:
+		return !ag.listsSeal(r.Key)
+	}
+	return (r.Sealed || !ag.lists.IsProducer(r.Key)) && !slices.Contains(ag.ownEntries(r.Key), r)
 }
 
 // Overruled returns some of the node's own producers that are sealed by agreement.
@@ -145,13 +156,15 @@ func (ag *Agreement) count() {
 	if ag.allStale && (2*len(heard) >= len(ag.views) || ag.quotesCount) {
 		ag.markAll(heard)
 	}
-	keys, relisted := ag.stale, false
+	keys, relisted, listedSum := ag.stale, false, ag.listedSum
 	ag.stale, ag.countedAt = map[ident.Key]bool{}, ag.node.Now()
 	for key := range keys {
 		relisted = ag.countKey(key, heard) || relisted
 	}
-	if before := ag.node.Network; relisted {
+	if ag.listedSum != listedSum {
 		ag.storeFacts()
+	}
+	if before := ag.node.Network; relisted {
 		ag.statement.candidates = nil
 		ag.changed()
 		ag.relisted = ag.relisted || !before.SameProducers(ag.node.Network)
@@ -231,7 +244,7 @@ func (ag *Agreement) countKey(key ident.Key, heard []*view) (relisted bool) {
 			ag.pending[key] = true
 		}
 	}
-	return ag.setFacts(key, standing) || ag.node.Store.KeyState(key).Revocable && !ag.OnlyQuoted(key)
+	return slices.ContainsFunc(ag.setFacts(key, standing), ag.addsToLists) || ag.node.Store.KeyState(key).Revocable && !ag.OnlyQuoted(key)
 }
 
 // OnlyQuoted reports whether a key's seal is neither in the node's own lists nor heard from most trusted nodes. A quote may be out of date.

@@ -6,8 +6,8 @@
 
 **Cause.** Streams begin a search only below the base. Inside the history the node fetches by itself, and nothing followed when that was in vain.
 
-**Fix.** After a minute with no holder, the store lets streams search for such a block, which ends in a gap. The node goes on seeking the body.
+**Fix.** After a minute with no holder, the store lets streams search for such a block, which ends in a gap. The node goes on seeking the body. A sentry without a judge has not even the number, so its validator never heard of the block. It now lists such blocks to its private peers as passed, and searches for them on request.
 
 **Cost.** A reader gets a gap if all holders are away for over a minute, where it used to wait. It may resume at the same place later. The body still has few copies.
 
-**Test.** `TestPassedBlocks_LostBodyGivesAGap`.
+**Test.** `TestPassedBlocks_LostBodyGivesAGap` and `TestPassedBlocks_LostBodyGivesAGapBehindASentry`.

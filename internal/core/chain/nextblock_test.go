@@ -23,16 +23,19 @@ func lostBodyWorld(t *testing.T, run int) (w *world, bad []*block.Header, idle [
 	return w, bad, idle
 }
 
+// hideBehind starts a node on a new disk, with a sentry for its only peer.
+func (n *node) hideBehind(sentry *node) {
+	n.sentry, n.nat, n.world.seed = sentry, true, sentry
+	n.world.parted = func(a, b int) bool { return a == n.index && b != sentry.index || b == n.index && a != sentry.index }
+	n.restart(memfs.New())
+}
+
 func TestPassedBlocks_LateVerdictsHoldUpNoStart(t *testing.T) {
 	t.Parallel()
 	for _, delay := range judgeDelays[:2] {
 		w, _, idle := lostBodyWorld(t, 1)
-		joiner, sentry := idle[0], idle[1]
-		joiner.sentry, joiner.nat = sentry, true
-		w.parted = func(a, b int) bool {
-			return a == joiner.index && b != sentry.index || b == joiner.index && a != sentry.index
-		}
-		joiner.restart(memfs.New())
+		joiner := idle[0]
+		joiner.hideBehind(idle[1])
 		joiner.judgeAfter(delay, always(judge.Accept))
 		w.ready(joiner)
 	}
@@ -57,6 +60,25 @@ func TestPassedBlocks_LostBodyGivesAGap(t *testing.T) {
 	}
 	w.nodes[0].restart(nil)
 	w.until(20*time.Second, "a holder that returns still serves", func() bool { return joiner.hasBodies(bad) })
+}
+
+// The sentry has no judge, so it has neither the bodies nor their numbers.
+func TestPassedBlocks_LostBodyGivesAGapBehindASentry(t *testing.T) {
+	t.Parallel()
+	w, _, idle := lostBodyWorld(t, 3)
+	validator, sentry := idle[0], idle[2]
+	sentry.restart(memfs.New())
+	w.ready(sentry)
+	validator.hideBehind(sentry)
+	w.ready(validator)
+	f, got := stream.Follow(validator.Store, nil), []stream.Event(nil)
+	w.until(2*time.Minute, "the stream ends", func() bool {
+		got = append(got, events(f)...)
+		return len(got) > 0
+	})
+	if !isGap(got[0]) || got[0].Seq != 1 || got[0].Last > 3 || !validator.Ready() {
+		t.Errorf("the stream has %+v", got)
+	}
 }
 
 func TestPassedBlocks_BodiesWaitForMissedBlocks(t *testing.T) {

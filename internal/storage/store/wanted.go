@@ -86,6 +86,13 @@ func (h *history) unasked() uint64 {
 // sought is unasked with the blocks that the node has tried to fetch by itself, and in vain. Followers that wait for those are owed a gap too.
 func (h *history) sought() uint64 { return max(h.unasked(), h.unsupplied) }
 
+// SoughtOnRequest reports whether Want begins a search for a block that the store lacks.
+func (q *Leases) SoughtOnRequest(producer ident.Key, seq uint64) bool {
+	q.mu.RLock()
+	defer q.mu.RUnlock()
+	return seq <= q.index.of(producer).sought()
+}
+
 // SetUnsupplied names the last block of a history whose body no peer supplies, though they have its header. Zero stands for none.
 func (q *Leases) SetUnsupplied(producer ident.Key, last uint64) {
 	q.update(func() {

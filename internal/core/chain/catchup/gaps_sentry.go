@@ -46,7 +46,7 @@ func (gs *Gaps) searchedFor(from *peer.Peer, m *wire.List) bool {
 	}
 	seq := max(m.Spans[0].First, 1)
 	for seq <= m.Spans[0].Last && len(gs.node.Store.Versions(l.Key, seq)) == 0 {
-		if !gs.node.Store.Leases.FetchedOnRequest(l.Key, seq) {
+		if !gs.node.Store.Leases.SoughtOnRequest(l.Key, seq) {
 			// The sentry catches up on this block by itself, if anybody has it. Of an unlisted key it only hears.
 			return !gs.node.Sync.Starting() && gs.wants.UnclaimedThrough(l) == l.Top && !gs.heads.Reported(l.Name)
 		}

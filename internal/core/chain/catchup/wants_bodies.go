@@ -45,6 +45,7 @@ type need struct {
 	hopsUntil env.Time
 	since     env.Time     // when it arose, or was last on its way
 	listed    env.Time     // when a holder last listed it that has not failed to deliver it
+	shown     env.Time     // when the private peers were last told that it has none
 	askers    []*peer.Peer // those who are told when it is saved
 	confirmer *peer.Peer   // the last whose Confirm has needed it, or nil
 	failed    []*peer.Peer // holders that have not delivered it
@@ -152,7 +153,27 @@ func (ws *Wants) takePassed(w *Want) bool {
 		hops = 0 // no other node is to fetch it yet
 	}
 	n := ws.need(w.Log, w.Header, ownNeed, hops, nil)
-	return n == nil || !ws.inVain(n, log.GoneAfter)
+	if n != nil && ws.inVain(n, log.GoneAfter) {
+		ws.showUnsupplied(n, w)
+		return false
+	}
+	return true
+}
+
+// showUnsupplied lists the first and the last of a producer's blocks that no peer supplies to the private peers, as passed ones.
+// This node's head does not show them, so those would never learn what their streams wait for.
+func (ws *Wants) showUnsupplied(n *need, w *Want) {
+	needs, now := ws.backlogs.Of(n.log).search.needs, ws.node.Now()
+	if w.passing || now-n.shown < log.TickEvery || n != needs[0] && n != needs[len(needs)-1] {
+		return
+	}
+	n.shown = now
+	m := &wire.Headers{Producer: n.log.Name, Entries: []wire.Entry{{Header: *n.header, AgeMs: InMs(now - w.Born), DownMs: InMs(w.Downtime), Passed: true}}}
+	for _, p := range ws.node.Table.Private() {
+		if p.Abilities.Has(wire.PassedBlocks) {
+			ws.node.Uplink.Send(p, wire.Control, m)
+		}
+	}
 }
 
 // SoughtInVain reports whether the bodies that are needed of a number have been sought for some time, and no holder serves any.

@@ -366,3 +366,23 @@ func TestTrustedList_HostileRangesProlongNoStart(t *testing.T) {
 		t.Errorf("after %d answers and %v the node has the keys %v", answers, took, a.plain.Network().Departed())
 	}
 }
+
+// A node polls only two trusted nodes, and needs the pages of most.
+func TestQuotes_LostPagesAreFetchedAgain(t *testing.T) {
+	t.Parallel()
+	a := newAgreeing(t)
+	loses := true
+	a.plain.alter = func(m wire.Message) wire.Message {
+		if q, asks := m.(*wire.AskWord); asks && loses && q.Kind == wire.WordSealsPage {
+			return nil
+		}
+		return m
+	}
+	a.give(a.trusted, network.Members{Producers: a.listed.Producers, Retired: sealsOf(idleKeys("sealed", 20))})
+	a.run(30 * time.Second)
+	loses = false
+	a.run(15 * time.Second)
+	if quotes, usual := a.quotesOf(a.plain), a.quotesOf(a.nodes[1]); len(quotes) != len(usual) || len(quotes) < 3*len(a.trusted) {
+		t.Errorf("the node has %d quotes, and another %d", len(quotes), len(usual))
+	}
+}

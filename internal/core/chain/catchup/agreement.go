@@ -123,6 +123,7 @@ func (ag *Agreement) Review() (startAgain bool) {
 	for _, v := range ag.views {
 		if v.comparison != nil && now-v.comparison.answered >= log.AnswerWait {
 			v.endComparison()
+			v.due = true
 		}
 		due := v.due || ag.Awaited() && !v.fresh && now-v.asked >= log.TickEvery || now-v.asked >= keysEvery && ag.polls(v)
 		if due && !v.inquiry.Open() && v.comparison == nil {

@@ -55,6 +55,7 @@ func (ag *Agreement) goOnComparing(v *view) {
 		v.comparison = nil
 		ag.advance(v, c.reached)
 		ag.noteWhole(v)
+		ag.fetchSeals(v) // its pages can be checked now
 		return
 	}
 	c.answered = ag.node.Now()

@@ -60,7 +60,10 @@ func (ag *Agreement) fetchSeals(v *view) {
 		}
 		q.Kind, q.Query = wire.WordSealsPage, wire.Marshal(&wire.KeyRange{First: spans[i].First, Last: wire.LastPlace})
 	}
+	answered := false
+	q.Done = func() { v.due = v.due || !answered } // no routine poll may follow
 	q.Answer = func(word trust.Word) {
+		answered = true
 		switch answer := readSeals(word.Quote); {
 		case answer == nil:
 			ag.node.Env.Count("drop_word_malformed")

@@ -133,7 +133,7 @@ func (ag *Agreement) choose() (keys []ident.Key, omitted int) {
 	fill(maxStated, slices.Concat(retained, c.sealed))
 	c.omitted = c.seals + len(retained) - log.Count(retained, isSealed) - len(chosen)
 	fill(maxFilled, slices.Concat(signed, c.unsealed))
-	c.retained, c.signed, c.chosen = retained, signed, append(sealed, unsealed...)
+	c.retained, c.signed, c.chosen = retained, signed, slices.Concat(sealed, unsealed)
 	return c.chosen, c.omitted
 }
 

@@ -92,9 +92,9 @@ func (n *Node) locate(id BlockID, find func(BlockID) (*block.Header, error), why
 // find returns the header that id picks, or nil if none is held.
 func (n *Node) find(id BlockID) (*block.Header, error) {
 	if id.Hash != (Hash{}) {
-		return n.findBody(id), nil
+		return n.store.FindBody(id.Producer, id.Seq, id.Hash), nil
 	}
-	versions := n.store.Versions(id.Producer, id.Seq)
+	versions := n.store.Headers(id.Producer, id.Seq)
 	if len(versions) == 0 {
 		return nil, nil
 	}
@@ -110,22 +110,12 @@ func (n *Node) find(id BlockID) (*block.Header, error) {
 	return versions[0], nil
 }
 
-// findBody returns a header with id's hash that is held with its body, or nil. A corrected label gives a body a second header.
-func (n *Node) findBody(id BlockID) *block.Header {
-	for _, h := range append([]*block.Header{n.store.Find(id.Producer, id.Seq, id.Hash)}, n.store.Versions(id.Producer, id.Seq)...) {
-		if h != nil && h.Hash == id.Hash && n.store.HasBody(h) {
-			return h
-		}
-	}
-	return nil
-}
-
 // findStanding is find, but picks among the versions of a number.
 func (n *Node) findStanding(id BlockID) (*block.Header, error) {
 	if h, err := n.find(id); !errors.Is(err, ErrConflict) {
 		return h, err
 	}
-	for _, h := range append([]*block.Header{n.store.Preferred(id.Producer, id.Seq)}, n.store.Versions(id.Producer, id.Seq)...) {
+	for _, h := range append([]*block.Header{n.store.Preferred(id.Producer, id.Seq)}, n.store.Headers(id.Producer, id.Seq)...) {
 		if h != nil && !n.store.Rejected(h) {
 			return h, nil
 		}

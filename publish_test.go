@@ -251,7 +251,7 @@ func TestNoPublishIsConfirmedFromADeletedSegment(t *testing.T) {
 				crashed := t.TempDir()
 				must(t, os.CopyFS(crashed, os.DirFS(filepath.Join(holder.Config.DataDir, datadir.StoreDir))))
 				disk, err := vfs.Dir(crashed)
-				if must(t, err); storetest.Open(t, disk).Find(id.Producer, id.Seq, id.Hash) == nil {
+				if must(t, err); storetest.Open(t, disk).FindBody(id.Producer, id.Seq, id.Hash) == nil {
 					t.Fatalf("a crash would lose the confirmed block %d", seq)
 				}
 			}

@@ -233,11 +233,11 @@ func (r *deliveryRun) wantLost(n *node, seq uint64) {
 	var parents []*block.Header
 	for _, call := range r.accepted[r.expiredCalls:] {
 		h := call.Header
-		if h.Seq == seq && !n.holds(h) && slices.ContainsFunc(n.Store.Versions(r.key, seq+1), func(next *block.Header) bool { return next.Follows(h) }) {
+		if h.Seq == seq && !n.holds(h) && slices.ContainsFunc(n.Store.Headers(r.key, seq+1), func(next *block.Header) bool { return next.Follows(h) }) {
 			parents = append(parents, h)
 		}
 	}
-	if len(parents) > 0 && len(n.Store.Versions(r.key, seq)) > 0 {
+	if len(parents) > 0 && len(n.Store.Headers(r.key, seq)) > 0 {
 		meant = parents
 	}
 	for _, other := range r.nodes {

@@ -216,7 +216,7 @@ func (r *deliveryRun) settle(readers []*subscriber) {
 			r.fail("unready: node %d says %q", n.index, n.Why())
 		}
 		for _, h := range r.confirmed[r.expiredBlocks:] {
-			if h.Seq >= n.Store.Base(r.key) && n.Store.Find(r.key, h.Seq, h.Hash) == nil {
+			if h.Seq >= n.Store.Base(r.key) && n.Store.FindHeader(r.key, h.Seq, h.Hash) == nil {
 				r.fail("not spread: node %d lacks confirmed block %s", n.index, describe(h))
 			}
 		}
@@ -282,7 +282,7 @@ func (r *deliveryRun) outlastRetention() {
 	for s, blocks := range unread {
 		r.seen["kept for a consumer"] += len(blocks)
 		for _, h := range blocks {
-			if s.home.Store.Find(r.key, h.Seq, h.Hash) == nil {
+			if s.home.Store.FindHeader(r.key, h.Seq, h.Hash) == nil {
 				s.fail("released unread: %s", describe(h))
 			}
 		}

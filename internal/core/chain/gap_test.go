@@ -238,7 +238,7 @@ func TestBlocksThatADiskFailsToReadForAWhileAreNoGap(t *testing.T) {
 		if ownDisk {
 			reader = archive
 		}
-		first := archive.Store.Versions(w.nodes[0].key, 1)[0]
+		first := archive.Store.Headers(w.nodes[0].key, 1)[0]
 		w.clock.After(8*time.Second, archive.hideSegments())
 		if _, err := archive.Store.Read(first); err == nil {
 			t.Fatal("the block still reads")
@@ -250,7 +250,7 @@ func TestBlocksThatADiskFailsToReadForAWhileAreNoGap(t *testing.T) {
 func TestAPeerWhoseDiskIsAwayForAMinuteIsWaitedFor(t *testing.T) {
 	t.Parallel()
 	w, reader, archive := archiveWorld(t, 4, 1, 2, 3, 4)
-	first := archive.Store.Versions(w.nodes[0].key, 1)[0]
+	first := archive.Store.Headers(w.nodes[0].key, 1)[0]
 	w.clock.After(time.Minute, archive.hideSegments())
 	if _, err := archive.Store.Read(first); err == nil {
 		t.Fatal("the block still reads")
@@ -273,7 +273,7 @@ func TestAMinorityThatStaysUnsureHasNoLastingVeto(t *testing.T) {
 func TestBlocksThatStayUnreadableEndInAGap(t *testing.T) {
 	t.Parallel()
 	w, _, archive := archiveWorld(t, 4, 1, 2, 3, 4)
-	first := archive.Store.Versions(w.nodes[0].key, 1)[0]
+	first := archive.Store.Headers(w.nodes[0].key, 1)[0]
 	archive.hideSegments()
 	if _, err := archive.Store.Read(first); err == nil {
 		t.Fatal("the block still reads")

@@ -39,7 +39,7 @@ func (n *node) wantOneChain(top uint64) {
 	n.world.t.Helper()
 	var before *block.Header
 	for seq := uint64(1); seq <= top; seq++ {
-		versions := n.Store.Versions(n.key, seq)
+		versions := n.Store.Headers(n.key, seq)
 		if len(versions) != 1 || before != nil && !versions[0].Follows(before) {
 			n.world.t.Fatalf("number %d has %d versions, or does not follow its predecessor", seq, len(versions))
 		}

@@ -76,7 +76,7 @@ func TestVersionsAreBoundedButANamedOneIsFetched(t *testing.T) {
 	}
 	w.isolate()
 	w.run(5 * time.Second)
-	if got := len(w.nodes[2].Store.Versions(key, 1)); got != store.MaxVersions || w.nodes[2].holds(named) {
+	if got := len(w.nodes[2].Store.Headers(key, 1)); got != store.MaxVersions || w.nodes[2].holds(named) {
 		t.Fatalf("%d versions are held", got)
 	}
 	next := w.sign(3, 2, named.Hash, body)

@@ -28,7 +28,7 @@ func TestReplacingABlockWithItsOwnBytesLeavesTheNextHeaderAsItWas(t *testing.T) 
 	n.wantLost(1)
 	w.confirm(n.submit(chain.Request{Seq: 1, Body: bodies[0], Replace: true}))
 	w.confirm(n.submit(chain.Request{Seq: 2, Body: bodies[1]}))
-	again := slices.Concat(n.Store.Versions(old[0].Producer, 1), n.Store.Versions(old[0].Producer, 2))
+	again := slices.Concat(n.Store.Headers(old[0].Producer, 1), n.Store.Headers(old[0].Producer, 2))
 	if len(again) != 2 || !again[0].Replaces || !again[1].SameBlock(old[1]) {
 		t.Errorf("the headers are %+v, want a replacement and then %+v", again, old[1])
 	}

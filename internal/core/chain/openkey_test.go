@@ -134,7 +134,7 @@ func TestAJoinerGetsTheConfirmedBlockOfAKeyThatIsRetiredAtItsRival(t *testing.T)
 		to.Producers, to.Retired = nil, []network.Retired{{Key: primary.key, Seq: confirmed.Seq, Hash: failed.Header.Hash}}
 	})
 	w.nodes[6].restart(memfs.New())
-	w.spread(failed.Header, w.nodes[5].Store.Find(primary.key, confirmed.Seq, crypto.Sum(confirmed.Body)))
+	w.spread(failed.Header, w.nodes[5].Store.FindHeader(primary.key, confirmed.Seq, crypto.Sum(confirmed.Body)))
 }
 
 func TestARemovedKeysOwnNodeSpreadsNoReplacement(t *testing.T) {

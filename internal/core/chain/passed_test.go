@@ -15,7 +15,7 @@ import (
 
 // hasBytes reports whether the node has a block's body under its number, with any header.
 func (n *node) hasBytes(h *block.Header) bool {
-	return slices.ContainsFunc(n.Store.Versions(h.Producer, h.Seq), func(v *block.Header) bool { return v.Hash == h.Hash && n.Store.HasBody(v) })
+	return slices.ContainsFunc(n.Store.Headers(h.Producer, h.Seq), func(v *block.Header) bool { return v.Hash == h.Hash && n.Store.HasBody(v) })
 }
 
 // forbidFalseClaims fails the test if the node ever tells a peer that it has the body of a block that it has passed.

@@ -72,7 +72,7 @@ func TestALongerRetentionBringsNoExpiredForkBack(t *testing.T) {
 	}
 	w.run(time.Minute)
 	for _, n := range w.nodes[2:] {
-		if versions := n.Store.Versions(producer.key, 3); len(versions) > 0 || !n.Ready() {
+		if versions := n.Store.Headers(producer.key, 3); len(versions) > 0 || !n.Ready() {
 			t.Errorf("node %d holds %d versions of the expired number; ready: %v", n.index, len(versions), n.Ready())
 		}
 	}

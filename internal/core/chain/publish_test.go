@@ -168,7 +168,7 @@ func TestAFailedSyncIsReportedAndTheBlockNeverLeaves(t *testing.T) {
 		t.Fatalf("got %+v", p)
 	}
 	w.run(3 * time.Second)
-	if h := n.publish(10); h.Seq != 2 || len(w.nodes[1].Store.Versions(n.key, 2)) != 1 {
+	if h := n.publish(10); h.Seq != 2 || len(w.nodes[1].Store.Headers(n.key, 2)) != 1 {
 		t.Errorf("the next block is %d", h.Seq)
 	}
 }

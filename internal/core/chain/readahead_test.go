@@ -195,7 +195,7 @@ var laterStreams = map[string]func(t *testing.T, before func(*node)){
 		}
 		n.Validate = deferFirst
 		before(n)
-		f := n.followAfter(archive.Store.Versions(w.nodes[0].key, 2)[0])
+		f := n.followAfter(archive.Store.Headers(w.nodes[0].key, 2)[0])
 		w.until(15*time.Minute, "the later stream has its gap", func() bool { return slices.ContainsFunc(events(f), isGap) })
 	},
 	"blocks": func(t *testing.T, before func(*node)) {

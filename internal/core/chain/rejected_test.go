@@ -175,7 +175,7 @@ func TestARejectedSiblingIsSavedAfterTheAcceptedVersion(t *testing.T) {
 	n.Validate = rejectHeaders(bad)
 	w.spread(bad, good)
 	n.wantRejected(true, bad)
-	if first := n.Store.Versions(good.Producer, 1)[0]; !first.SameBlock(good) {
+	if first := n.Store.Headers(good.Producer, 1)[0]; !first.SameBlock(good) {
 		t.Error("the rejected version was saved first")
 	}
 }

@@ -137,7 +137,7 @@ func TestAReplacementMayChangeTheLabelAlone(t *testing.T) {
 	if bad.Confirmed || n.Status().Unconfirmed != 0 {
 		t.Errorf("the replaced publish stands at %+v", bad)
 	}
-	if read := n.Store.Find(n.key, 2, replacement.Hash); read.Label != "good" {
+	if read := n.Store.FindHeader(n.key, 2, replacement.Hash); read.Label != "good" {
 		t.Errorf("a read gives the label %q", read.Label)
 	}
 }

@@ -119,7 +119,7 @@ func TestAValidatorThatStartsAsItsSiteHealsWaitsForARival(t *testing.T) {
 	heal()
 	primary.restart(nil)
 	w.ready(primary)
-	if primary.Store.Find(primary.key, confirmed.Seq, crypto.Sum(confirmed.Body)) == nil {
+	if primary.Store.FindHeader(primary.key, confirmed.Seq, crypto.Sum(confirmed.Body)) == nil {
 		t.Error("it is ready without the confirmed block")
 	}
 }

@@ -133,7 +133,7 @@ func TestABlockThatHasJustBeenSavedIsNotDenied(t *testing.T) {
 // ackAll acknowledges what a stream can reach, and returns its number.
 func (n *node) ackAll(producer ident.Key) uint64 {
 	head := n.Store.Head(producer)
-	for _, h := range n.Store.Versions(producer, head) {
+	for _, h := range n.Store.Headers(producer, head) {
 		if err := n.Store.Consumers.Ack("app", []store.Mark{{Position: store.Position{Producer: producer, Seq: h.Seq, Hash: h.Hash}}}); err != nil {
 			n.world.t.Fatal(err)
 		}

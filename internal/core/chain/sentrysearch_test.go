@@ -82,7 +82,7 @@ func TestASentryThatHasRestartedGivesItsValidatorTheTimeToCall(t *testing.T) {
 func TestASentryPassesOnThatItsValidatorsDiskIsAway(t *testing.T) {
 	t.Parallel()
 	w, reader, _, validator := passingWorld(t)
-	first := validator.Store.Versions(w.nodes[0].key, 1)[0]
+	first := validator.Store.Headers(w.nodes[0].key, 1)[0]
 	w.clock.After(8*time.Second, validator.hideSegments())
 	if _, err := validator.Store.Read(first); err == nil {
 		t.Fatal("the block still reads")

@@ -91,7 +91,7 @@ func replaceAtSites(t *testing.T, sites int) *world {
 	}
 	heal()
 	w.until(time.Minute, "every node has every version", func() bool {
-		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return len(n.Store.Versions(a.key, 1)) <= len(confirmed) })
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return len(n.Store.Headers(a.key, 1)) <= len(confirmed) })
 	})
 	w.wantOnEveryStream(confirmed...)
 	return w

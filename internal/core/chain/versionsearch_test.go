@@ -35,7 +35,7 @@ func (n *node) readByHash(p store.Position, every, limit time.Duration) (found b
 		w.t.Fatalf("the first read gets absence %d", why)
 	}
 	for range limit / every {
-		if w.run(every); n.Store.Find(p.Producer, p.Seq, p.Hash) != nil {
+		if w.run(every); n.Store.FindHeader(p.Producer, p.Seq, p.Hash) != nil {
 			return true
 		} else if n.lackingNow(p) == chain.OtherHash {
 			return false

@@ -44,13 +44,13 @@ func (n Node) retiredNotes(s *chain.Status) (notes []Note) {
 			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file or the members retire %s at block %d, but the last block that this node "+
 				"has found is %d. If no node that is away has a later one, mend the entry.", r.Key, r.Seq, last.Seq)})
 		}
-		lacking := n.Store.Find(r.Key, r.Seq, r.Hash) == nil
+		lacking := n.Store.FindHeader(r.Key, r.Seq, r.Hash) == nil
 		if held := n.Store.Preferred(r.Key, r.Seq); held != nil && held.Hash != r.Hash && (lacking || held.Replaces && !n.leadsToAnEnd(held)) {
 			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file or the members retire %s at block %d with hash %s, but that block has hash %s here. "+
 				"Once the key is sealed, nodes that lack it will not take it. Mend the entry, unless it names the version that was confirmed.", r.Key, r.Seq, r.Hash, held.Hash)})
-		} else if !lacking && !slices.ContainsFunc(n.Store.Versions(r.Key, r.Seq), r.Names) {
+		} else if !lacking && !slices.ContainsFunc(n.Store.Headers(r.Key, r.Seq), r.Names) {
 			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file or the members retire %s at block %d with lineage %s, but that block has lineage %s here. "+
-				"Once the key is sealed, nodes that lack it will not take it. Mend the entry.", r.Key, r.Seq, r.Lineage, network.EndAt(n.Store.Find(r.Key, r.Seq, r.Hash)).Lineage)})
+				"Once the key is sealed, nodes that lack it will not take it. Mend the entry.", r.Key, r.Seq, r.Lineage, network.EndAt(n.Store.FindHeader(r.Key, r.Seq, r.Hash)).Lineage)})
 		}
 	}
 	return notes
@@ -59,7 +59,7 @@ func (n Node) retiredNotes(s *chain.Status) (notes []Note) {
 // leadsToAnEnd reports whether a held block is one of its key's named ends, or an ancestor of one.
 func (n Node) leadsToAnEnd(h *block.Header) bool {
 	return slices.ContainsFunc(n.Store.KeyState(h.Producer).Ends, func(end network.Retired) bool {
-		return slices.ContainsFunc(n.Store.Versions(end.Key, end.Seq), func(top *block.Header) bool { return end.Names(top) && n.Store.DescendsFrom(top, h) })
+		return slices.ContainsFunc(n.Store.Headers(end.Key, end.Seq), func(top *block.Header) bool { return end.Names(top) && n.Store.DescendsFrom(top, h) })
 	})
 }
 

@@ -93,7 +93,7 @@ func requestsForAll(n *sim.Node) (pulls []*wire.Pull) {
 	var held []*block.Header
 	for _, producer := range n.Store().Producers() {
 		for seq := range n.Store().Latest(producer).Seq {
-			held = append(held, n.Store().Versions(producer, seq+1)...)
+			held = append(held, n.Store().Headers(producer, seq+1)...)
 		}
 	}
 	for _, h := range held {

@@ -273,7 +273,7 @@ func plantHaste(t *faults.Trial) {
 
 func holdsAll(s, of *store.Store) bool {
 	for h := range record.Listed(of) {
-		if s.Find(h.Producer, h.Seq, h.Hash) == nil {
+		if s.FindHeader(h.Producer, h.Seq, h.Hash) == nil {
 			return false
 		}
 	}
@@ -300,7 +300,7 @@ type relapsing struct {
 }
 
 func (r *relapsing) Read(b record.Block) ([]byte, record.Answer) {
-	own := r.nodes[r.index].Store().Find(r.plan.Nodes[r.index].Key, b.Seq, b.Hash)
+	own := r.nodes[r.index].Store().FindHeader(r.plan.Nodes[r.index].Key, b.Seq, b.Hash)
 	body, answer := r.Client.Read(b)
 	if own != nil && answer != record.Found {
 		r.damaged = own

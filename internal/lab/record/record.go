@@ -165,7 +165,7 @@ func Listed(s *store.Store) iter.Seq[*block.Header] {
 		for _, producer := range s.Producers() {
 			for _, r := range s.Ranges(producer) {
 				for seq := r.First; seq <= r.Last; seq++ {
-					for _, h := range s.Versions(producer, seq) {
+					for _, h := range s.Headers(producer, seq) {
 						if !yield(h) {
 							return
 						}

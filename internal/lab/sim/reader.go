@@ -64,7 +64,7 @@ var absences = map[chain.Absence]record.Answer{
 }
 
 func (c client) Read(b record.Block) ([]byte, record.Answer) {
-	versions := slices.DeleteFunc(slices.Clone(c.p.store.Versions(b.Producer, b.Seq)), func(h *block.Header) bool {
+	versions := slices.DeleteFunc(slices.Clone(c.p.store.Headers(b.Producer, b.Seq)), func(h *block.Header) bool {
 		return b.Hash != h.Hash && b.Hash != ident.Hash{}
 	})
 	if len(versions) == 0 {

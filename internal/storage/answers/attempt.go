@@ -82,7 +82,7 @@ func (b *Book) settleAtStart() {
 		for e := range l.all {
 			if e.unsaved {
 				made := func(h *block.Header) bool { return ContentOf(h) == e.Content && b.store.MadeHere(h) }
-				b.conclude(e, slices.ContainsFunc(b.store.Versions(e.Producer, e.seq), made))
+				b.conclude(e, slices.ContainsFunc(b.store.Headers(e.Producer, e.seq), made))
 			}
 		}
 	}

@@ -174,7 +174,7 @@ func (l *ledger) last(q query, test func(entry) bool) (seq uint64) {
 // put adds an entry, in place of any with its content and number.
 func (l *ledger) put(e entry) {
 	l.remove(e.Content, e.seq)
-	header := l.store.Find(e.Producer, e.seq, e.Hash)
+	header := l.store.FindHeader(e.Producer, e.seq, e.Hash)
 	if header == nil || header.Label != e.Label {
 		header = new(e.header(e.seq))
 	}

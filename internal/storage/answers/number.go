@@ -72,7 +72,7 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (seq uint64,
 	b.forgetExpired(l)
 	if r.Unused != 0 {
 		l.remove(r.Content, r.Unused)
-		if b.store.Find(r.Producer, r.Unused, r.Hash) != nil {
+		if b.store.FindHeader(r.Producer, r.Unused, r.Hash) != nil {
 			l.serial = 0 // that entry has hidden the other node's block
 		}
 	}
@@ -101,7 +101,7 @@ func (b *Book) choose(l *ledger, r Request, next uint64, latest *block.Header) (
 	sameID := query{trait: madeByID, id: sumOf(r.ID)}
 	if own := l.last(sameID, func(e entry) bool { return e.Content == r.Content && retained(e) }); own != 0 {
 		isLatest := latest != nil && own == latest.Seq
-		if own < b.store.Base(r.Producer) && b.store.Find(r.Producer, own, r.Hash) == nil && !isLatest {
+		if own < b.store.Base(r.Producer) && b.store.FindHeader(r.Producer, own, r.Hash) == nil && !isLatest {
 			return 0, &AmbiguousError{own, next} // the node cannot see whether that try became a block
 		}
 		return own, nil
@@ -162,7 +162,7 @@ func (b *Book) mayLieBelow(l *ledger, r Request, latest *block.Header) bool {
 		return false
 	}
 	own, _ := l.find(r.Content, r.Seq)
-	known := b.store.Versions(r.Producer, r.Seq)
+	known := b.store.Headers(r.Producer, r.Seq)
 	isOwn := func(h *block.Header) bool { return ContentOf(h) == r.Content }
 	if slices.ContainsFunc(known, isOwn) {
 		return false

@@ -34,8 +34,8 @@ func TestDescendStopsWhereAWalkWould(t *testing.T) {
 		for _, from := range s.Between(st.Alice, 1, 50) {
 			want, floor := from, r.Uint64N(from.Seq+1)
 			for want.Seq > floor {
-				before := s.Versions(st.Alice, want.Seq-1)
-				if len(before) != 1 || before[0].Replaces || s.Descend(want, want.Seq-1) == want && len(s.Versions(st.Alice, want.Seq)) > 1 ||
+				before := s.Headers(st.Alice, want.Seq-1)
+				if len(before) != 1 || before[0].Replaces || s.Descend(want, want.Seq-1) == want && len(s.Headers(st.Alice, want.Seq)) > 1 ||
 					want.Parent == 0 || !want.Follows(before[0]) {
 					break // a sibling of want may stop it too, which is safe
 				}

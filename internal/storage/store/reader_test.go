@@ -65,7 +65,7 @@ func TestAReaderFollowsABlockThatACompactionMovesUnderIt(t *testing.T) {
 	disk := &interrupted{FS: memfs.New()}
 	disk.SetCapacity(16 << 20)
 	s := filledEvenly(t, disk, 3)
-	r, err := s.NewReader(s.Versions(keyOf(1), 1)[0])
+	r, err := s.NewReader(s.Headers(keyOf(1), 1)[0])
 	st.Must(t, err)
 	disk.before = func() {
 		for i := range 20 {

@@ -14,14 +14,14 @@ const lookAhead = 4096
 // choose picks the version to deliver after a position: one that is not rejected, then one that extends it, then one
 // that a successor names, then the one on the longest branch, then the first that was saved.
 func (f *Follower) choose(at store.Position) *block.Header {
-	versions := f.store.Versions(at.Producer, at.Seq+1)
+	versions := f.store.Headers(at.Producer, at.Seq+1)
 	switch len(versions) {
 	case 0:
 		return nil
 	case 1:
 		return versions[0]
 	}
-	successors := f.store.Versions(at.Producer, at.Seq+2)
+	successors := f.store.Headers(at.Producer, at.Seq+2)
 	versions = prefer(versions, f.accepted)
 	versions = prefer(versions, func(h *block.Header) bool { return h.Prev == at.Hash })
 	versions = prefer(versions, func(h *block.Header) bool {
@@ -38,7 +38,7 @@ func (f *Follower) acceptedTwin(h *block.Header) *block.Header {
 		return h
 	}
 	isTwin := func(other *block.Header) bool { return other.Hash == h.Hash && f.accepted(other) }
-	return append(matching(f.store.Versions(h.Producer, h.Seq), isTwin), h)[0]
+	return append(matching(f.store.Headers(h.Producer, h.Seq), isTwin), h)[0]
 }
 
 // matching returns the headers that match, in their order.
@@ -69,7 +69,7 @@ func (f *Follower) onLongestBranches(versions []*block.Header) (roots []*block.H
 	apart := func(b branch) bool { return !slices.Equal(b.tips, branches[0].tips) }
 	producer, fork := versions[0].Producer, versions[0].Seq
 	for seq := fork + 1; seq <= fork+lookAhead && slices.ContainsFunc(branches, apart); seq++ {
-		longer := extend(branches, f.store.Versions(producer, seq))
+		longer := extend(branches, f.store.Headers(producer, seq))
 		if len(longer) == 0 {
 			break
 		}

@@ -34,7 +34,7 @@ func (f *Follower) conflictBefore(l *lane) (Event, bool) {
 	h, sibling := l.next, l.next.Seq <= l.Seq
 	unlinked := h.Prev != l.Hash
 	if sibling {
-		unlinked = f.store.Find(h.Producer, h.Seq-1, h.Prev) == nil
+		unlinked = f.store.FindHeader(h.Producer, h.Seq-1, h.Prev) == nil
 	}
 	if unlinked && h.Seq > 1 {
 		if e, ok := f.conflict(l, h.Seq-1, h.Prev); ok {
@@ -61,13 +61,13 @@ func (f *Follower) known(l *lane, seq uint64, hashes ...ident.Hash) []ident.Hash
 	if seq == l.Seq && l.Hash != (ident.Hash{}) {
 		hashes = append(hashes, l.Hash)
 	}
-	for _, h := range f.store.Versions(l.Producer, seq) {
+	for _, h := range f.store.Headers(l.Producer, seq) {
 		hashes = append(hashes, h.Hash)
 	}
 	if seq > l.Seq {
 		return distinct(hashes)
 	}
-	for _, next := range f.store.Versions(l.Producer, seq+1) {
+	for _, next := range f.store.Headers(l.Producer, seq+1) {
 		hashes = append(hashes, next.Prev)
 	}
 	return distinct(hashes)

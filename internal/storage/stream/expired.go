@@ -28,7 +28,7 @@ func (f *Follower) goneSibling(l *lane) (seq uint64, gone bool) {
 		return 0, false
 	}
 	p := slices.MinFunc(l.expired.owed, func(a, b store.Position) int { return cmp.Compare(a.Seq, b.Seq) })
-	return p.Seq, f.store.Find(p.Producer, p.Seq, p.Hash) == nil
+	return p.Seq, f.store.FindHeader(p.Producer, p.Seq, p.Hash) == nil
 }
 
 // noteExpired looks at the store's records, for the first time or while the stream is open.

@@ -127,7 +127,7 @@ func (f *Follower) beginWait(l *lane) {
 	}
 	now := f.waits.now()
 	l.deadline = since + f.store.Grace()/2
-	for _, h := range f.store.Versions(l.Producer, first) {
+	for _, h := range f.store.Headers(l.Producer, first) {
 		age, _ := f.store.Age(h, now)
 		l.deadline = min(l.deadline, max(since+Patience, now-age+f.store.Window()+f.store.Grace()/2))
 	}

@@ -239,7 +239,7 @@ func (bs *Bases) wasConfirmable(l *log.Log, v baseVotes) bool {
 
 // publishedInWindow is InWindow with the downtime that ages leave out, of this node and of those that it has the block from.
 func (bs *Bases) publishedInWindow(l *log.Log, seq uint64) bool {
-	return slices.ContainsFunc(bs.node.Store.Versions(l.Key, seq), func(h *block.Header) bool {
+	return slices.ContainsFunc(bs.node.Store.Headers(l.Key, seq), func(h *block.Header) bool {
 		published, _ := bs.node.PublishedHeld(h)
 		return bs.node.Now()-published <= bs.node.Store.Window()
 	})

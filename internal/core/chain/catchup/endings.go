@@ -181,7 +181,7 @@ func (es *Endings) Ignores(l *log.Log, from *peer.Peer, h *block.Header) bool {
 	if !l.Closed() || es.Sealed(l) {
 		return false
 	}
-	further := h.Seq < es.logs.LowestNeeded(l) || len(es.node.Store.Versions(l.Key, h.Seq)) > 0
+	further := h.Seq < es.logs.LowestNeeded(l) || len(es.node.Store.Headers(l.Key, h.Seq)) > 0
 	heeded := func(cl *peers.Claim) bool { return cl.Row.Peer == from && es.heeds(l, cl) }
 	return es.Undecided(l) || further && !slices.ContainsFunc(es.heads.Claims(l), heeded) && !es.named(l, h)
 }
@@ -231,8 +231,8 @@ func (es *Endings) Whole(l *log.Log) bool {
 		return false
 	}
 	broken := func(end network.Retired) bool {
-		return end.Seq >= l.Base && !slices.ContainsFunc(s.Versions(l.Key, end.Seq), func(top *block.Header) bool {
-			return end.Names(top) && slices.ContainsFunc(s.Versions(l.Key, l.Base), func(first *block.Header) bool { return s.DescendsFrom(top, first) })
+		return end.Seq >= l.Base && !slices.ContainsFunc(s.Headers(l.Key, end.Seq), func(top *block.Header) bool {
+			return end.Names(top) && slices.ContainsFunc(s.Headers(l.Key, l.Base), func(first *block.Header) bool { return s.DescendsFrom(top, first) })
 		})
 	}
 	return !slices.ContainsFunc(l.Retired, broken) && (l.Retired != nil || l.Unlinked == log.Print{})

@@ -154,11 +154,11 @@ func (es *Endings) proven(l *log.Log, h *block.Header) bool {
 		return true // it is held, or was until it was found damaged
 	case es.node.Table.BehindSentries() && h.Seq < es.sentriesHoldFrom(l):
 		return true // a sentry fetches those one by one for a stream, and has none of the headers above
-	case s.Find(l.Key, h.Seq, h.Hash) == nil:
+	case s.FindHeader(l.Key, h.Seq, h.Hash) == nil:
 		return es.named(l, h)
 	}
 	// No hash covers a label. So a body comes again only as part of another history, or if the node has rejected it under each label so far.
-	accepted := slices.DeleteFunc(s.Versions(l.Key, h.Seq), s.Rejected)
+	accepted := slices.DeleteFunc(s.Headers(l.Key, h.Seq), s.Rejected)
 	for k := range es.linksTo(l, es.proofOf(l), h) {
 		if !slices.ContainsFunc(accepted, k.leadsTo) {
 			return true
@@ -227,7 +227,7 @@ func (es *Endings) descend(l *log.Log, p *proof, from *peer.Peer, page []*block.
 		}
 		if p.frontier = slices.DeleteFunc(p.frontier, func(k link) bool { return k.names(h) }); !known && parent.seq > 0 {
 			p.add(parent)
-			further = further || !slices.ContainsFunc(es.node.Store.Versions(l.Key, parent.seq), parent.names)
+			further = further || !slices.ContainsFunc(es.node.Store.Headers(l.Key, parent.seq), parent.names)
 		}
 	}
 	return page, further
@@ -264,7 +264,7 @@ func (es *Endings) knownAbove(l *log.Log, p *proof, seq uint64) uint64 {
 func (es *Endings) askDown(l *log.Log, g *guide, also uint64) {
 	p, lowest := es.proofOf(l), es.logs.LowestNeeded(l)
 	p.frontier = slices.DeleteFunc(p.frontier, func(k link) bool {
-		held := slices.ContainsFunc(es.node.Store.Versions(l.Key, k.seq), k.names)
+		held := slices.ContainsFunc(es.node.Store.Headers(l.Key, k.seq), k.names)
 		if held {
 			p.reached = env.AppendLatest(p.reached, log.MaxEntries, k)
 		}

@@ -210,7 +210,7 @@ func (gs *Gaps) reviewGap(l *log.Log, s *gapSearch) {
 	}
 	lapsed := gs.bases.lapsed(&s.veto, l, first, vetoFor)
 	fetching := gs.wants.Owes(l, first, first) && gs.node.Now()-s.veto.since < offerPatience
-	if fetching || len(gs.node.Store.Versions(l.Key, first)) > 0 {
+	if fetching || len(gs.node.Store.Headers(l.Key, first)) > 0 {
 		s.decided = 0
 		return
 	}

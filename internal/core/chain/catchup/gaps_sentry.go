@@ -45,7 +45,7 @@ func (gs *Gaps) searchedFor(from *peer.Peer, m *wire.List) bool {
 		(*searches)[l.Key] = s
 	}
 	seq := max(m.Spans[0].First, 1)
-	for seq <= m.Spans[0].Last && len(gs.node.Store.Versions(l.Key, seq)) == 0 {
+	for seq <= m.Spans[0].Last && len(gs.node.Store.Headers(l.Key, seq)) == 0 {
 		if !gs.node.Store.Leases.SoughtOnRequest(l.Key, seq) {
 			// The sentry catches up on this block by itself, if anybody has it. Of an unlisted key it only hears.
 			return !gs.node.Sync.Starting() && gs.wants.UnclaimedThrough(l) == l.Top && !gs.heads.Reported(l.Name)
@@ -84,7 +84,7 @@ func (s *passedSearch) offered(now env.Time) bool {
 // askedOwnPeers has a node fetch what another seeks from its private peers, and in a wide search from its contacts.
 // It reports whether the List can be answered: each of them has said no or is gone, or the lowest block that they have is here.
 func (gs *Gaps) askedOwnPeers(from *peer.Peer, l *log.Log, m *wire.List) bool {
-	if len(m.Spans) != 1 || l != nil && len(gs.node.Store.Versions(l.Key, m.Spans[0].First)) > 0 {
+	if len(m.Spans) != 1 || l != nil && len(gs.node.Store.Headers(l.Key, m.Spans[0].First)) > 0 {
 		return true
 	}
 	if gs.node.AwaitsPrivatePeer() {
@@ -109,7 +109,7 @@ func (gs *Gaps) askedOwnPeers(from *peer.Peer, l *log.Log, m *wire.List) bool {
 	if l == nil { // it cannot fetch the blocks, but they are not gone while one of those has them
 		return gs.passOn(s, gs.node.Table.Private())
 	}
-	if s.held != 0 && len(gs.node.Store.Versions(l.Key, s.held)) > 0 {
+	if s.held != 0 && len(gs.node.Store.Headers(l.Key, s.held)) > 0 {
 		return true
 	}
 	// A block that this node will not take is no offer, since it could never hand that on.

@@ -60,7 +60,7 @@ func (pu *Pursuer) longMissed(w *Want) bool {
 // isSibling reports whether the number of an awaited block is held in another version. That a peer holds the number
 // says nothing of such a block.
 func (pu *Pursuer) isSibling(w *Want) bool {
-	return len(pu.node.Store.Versions(w.Log.Key, w.Header.Seq)) > 0
+	return len(pu.node.Store.Headers(w.Log.Key, w.Header.Seq)) > 0
 }
 
 // holdsOldSibling reports whether a claim's peer may have held an awaited sibling for SettleTime. A head does not say since when a version

@@ -35,10 +35,10 @@ func (ws *Wants) proceed(w *Want) {
 // That one's header is probably on its way, and should be the stream's block.
 func (ws *Wants) contested(w *Want) bool {
 	h := w.Header
-	if !w.passing || ws.node.Now()-w.Noted >= log.PushGrace || len(ws.node.Store.Versions(h.Producer, h.Seq)) > 0 {
+	if !w.passing || ws.node.Now()-w.Noted >= log.PushGrace || len(ws.node.Store.Headers(h.Producer, h.Seq)) > 0 {
 		return false
 	}
-	next := ws.node.Store.Versions(h.Producer, h.Seq+1)
+	next := ws.node.Store.Headers(h.Producer, h.Seq+1)
 	return len(next) > 0 && !slices.ContainsFunc(next, func(n *block.Header) bool { return n.Follows(h) })
 }
 

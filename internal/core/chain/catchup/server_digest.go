@@ -129,7 +129,7 @@ func (sr *Server) PassOnBare(to *peer.Peer, names ident.Subtree, m *wire.Heads) 
 // topIsBare reports whether the block of a listed producer's highest header is neither held nor on its way.
 func (sr *Server) topIsBare(l *log.Log) bool {
 	return l.Top > l.Through && !l.Closed() && sr.node.Now()-l.NewLatestAt >= bareAfter &&
-		!sr.wants.Owes(l, l.Top, l.Top) && len(sr.node.Store.Versions(l.Key, l.Top)) == 0 && sr.logs.Latest(l) != nil
+		!sr.wants.Owes(l, l.Top, l.Top) && len(sr.node.Store.Headers(l.Key, l.Top)) == 0 && sr.logs.Latest(l) != nil
 }
 
 // topIsOnlyTrace reports whether the block of a producer's highest header has expired, and has no record of a fork.

@@ -81,7 +81,7 @@ func (sr *Server) list(to *peer.Peer, m *wire.List, limit int) (entries []wire.E
 			if seq = max(seq, held.First); !found || seq > s.Last {
 				break
 			}
-			versions := sr.node.Store.Versions(l.Key, seq)
+			versions := sr.node.Store.Headers(l.Key, seq)
 			if len(versions) > log.MaxEntries { // no answer holds them all, so those that were saved after the first take turns
 				later := versions[1:]
 				sr.node.Env.Rand.Shuffle(len(later), func(i, j int) { later[i], later[j] = later[j], later[i] })
@@ -97,7 +97,7 @@ func (sr *Server) list(to *peer.Peer, m *wire.List, limit int) (entries []wire.E
 				}
 			}
 		}
-		if latest != nil && s.First <= latest.Seq && latest.Seq <= s.Last && len(sr.node.Store.Versions(l.Key, latest.Seq)) == 0 {
+		if latest != nil && s.First <= latest.Seq && latest.Seq <= s.Last && len(sr.node.Store.Headers(l.Key, latest.Seq)) == 0 {
 			entries, latest = append(entries, wire.Entry{Header: *latest, Bare: true}), nil
 		}
 		if witness != nil && !m.Search && s.First <= l.Base && l.Base <= s.Last && l.Through < l.Base && witness.Seq >= l.Through {

@@ -152,7 +152,7 @@ func (ws *Wants) sheds(l *log.Log, h *block.Header) bool {
 func (ws *Wants) greatestAge(h *block.Header) time.Duration {
 	now := ws.node.Now()
 	age := now - ws.node.Started
-	if before := ws.node.Store.Find(h.Producer, h.Seq-1, h.Prev); before != nil {
+	if before := ws.node.Store.FindHeader(h.Producer, h.Seq-1, h.Prev); before != nil {
 		since, _ := ws.node.Store.Age(before, now)
 		age = min(age, since)
 	}
@@ -199,7 +199,7 @@ func (ws *Wants) refusal(l *log.Log, h *block.Header, age time.Duration) env.Cou
 // only headers tell how many bytes lie between it and the stream.
 func (ws *Wants) takesBelowBase(l *log.Log, h *block.Header) bool {
 	before, _ := ws.Between(l, h.Seq-1, h.Seq-1)
-	inOrder := h.Seq == l.Below || len(before) > 0 || len(ws.node.Store.Versions(l.Key, h.Seq-1)) > 0 ||
+	inOrder := h.Seq == l.Below || len(before) > 0 || len(ws.node.Store.Headers(l.Key, h.Seq-1)) > 0 ||
 		slices.ContainsFunc(ws.validation.rejected[l.Key], func(r *block.Header) bool { return r.Seq == h.Seq-1 })
 	alone := h.Seq < ws.logs.LowestNeeded(l) || ws.versions.asked(h) // the search for a hole does not bring it; see mayBeSibling
 	return (alone || inOrder && ws.inReach(l, h.Seq)) && ws.node.Store.RoomBelowBase(h, ws.awaitedBelow(l, ws.logs.Base(l)))
@@ -244,12 +244,12 @@ func (ws *Wants) Horizon(l *log.Log) uint64 {
 // named reports whether a held successor, the network file or the application names h, and no version that is held or
 // awaited will do instead. No bound on versions keeps such a block out.
 func (ws *Wants) named(l *log.Log, h *block.Header) bool {
-	others := ws.node.Store.Versions(l.Key, h.Seq)
+	others := ws.node.Store.Headers(l.Key, h.Seq)
 	siblings, _ := ws.Between(l, h.Seq, h.Seq)
 	for _, w := range siblings {
 		others = append(others, w.Header)
 	}
-	return h.NeededBy(ws.node.Store.Versions(l.Key, h.Seq+1), others) ||
+	return h.NeededBy(ws.node.Store.Headers(l.Key, h.Seq+1), others) ||
 		(ws.endings.Ends(l, h) || ws.versions.asked(h)) && !slices.ContainsFunc(others, func(other *block.Header) bool { return other.Hash == h.Hash })
 }
 
@@ -264,7 +264,7 @@ func (ws *Wants) mayBeSibling(l *log.Log, h *block.Header, age time.Duration) bo
 		limit += ws.node.Store.Grace()
 	}
 	fresh := age <= limit && !ws.node.Store.LatelyPruned(h)
-	return fresh && (ws.heads.ClaimsSibling(l, h.Seq) || len(ws.node.Store.Versions(l.Key, h.Seq)) > 0)
+	return fresh && (ws.heads.ClaimsSibling(l, h.Seq) || len(ws.node.Store.Headers(l.Key, h.Seq)) > 0)
 }
 
 // NotePeerBase takes the base that a chosen peer reports.

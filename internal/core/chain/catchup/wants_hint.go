@@ -37,7 +37,7 @@ func (ws *Wants) AdmitHint(h *block.Header) spread.Verdict {
 	switch {
 	case l == nil || l.Closed() || int(h.Beta) > ws.node.Network.Beta:
 		return ws.refuse("drop_hint_unlisted")
-	case h.Seq <= l.Through || h.Seq < l.Top || h.Seq > ws.Horizon(l) || len(ws.node.Store.Versions(l.Key, h.Seq)) > 0:
+	case h.Seq <= l.Through || h.Seq < l.Top || h.Seq > ws.Horizon(l) || len(ws.node.Store.Headers(l.Key, h.Seq)) > 0:
 		return ws.refuse("drop_hint_number")
 	}
 	usage, within := ws.limiter.QuoteHint(l, h)

@@ -105,7 +105,7 @@ func (ws *Wants) MissingNamed(l *log.Log) (spans []wire.Span) {
 	var branches []wire.Span
 	for _, seq := range unlinked[:min(len(unlinked), log.MaxSpans/4)] {
 		awaited, _ := ws.Between(l, seq, seq)
-		next := ws.node.Store.Versions(l.Key, seq+1)
+		next := ws.node.Store.Headers(l.Key, seq+1)
 		coming := func(w *Want) bool {
 			return w.Owed() && slices.ContainsFunc(next, func(h *block.Header) bool { return h.Follows(w.Header) })
 		}
@@ -183,7 +183,7 @@ func (ws *Wants) TakeListed(l *log.Log, from *peer.Peer, e *wire.Entry, got *Lis
 			ws.versions.cancel(h)
 		}
 	}
-	if needed && len(ws.node.Store.Versions(l.Key, h.Seq)) > 0 {
+	if needed && len(ws.node.Store.Headers(l.Key, h.Seq)) > 0 {
 		got.SiblingFor = max(got.SiblingFor, age, 1)
 	}
 	if verdict != spread.Wanted {

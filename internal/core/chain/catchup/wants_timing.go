@@ -13,7 +13,7 @@ import (
 func (ws *Wants) backdate(w *Want) {
 	h, now := w.Header, ws.node.Now()
 	earliest := now - minorAge
-	if before := ws.node.Store.Find(h.Producer, h.Seq-1, h.Prev); before != nil {
+	if before := ws.node.Store.FindHeader(h.Producer, h.Seq-1, h.Prev); before != nil {
 		published, _ := ws.node.PublishedHeld(before)
 		earliest = max(earliest, published)
 	}
@@ -36,7 +36,7 @@ func (ws *Wants) Awaited(ref block.Ref) (*bulk.Transfer, *latency.Trace) {
 
 // timeSaving has the age reported of a block that is about to be saved, unless it is passed or only repairs damage.
 func (ws *Wants) timeSaving(w *Want) {
-	repairs := w.Header.Seq <= w.Log.FellFrom && len(ws.node.Store.Versions(w.Log.Key, w.Header.Seq)) == 0
+	repairs := w.Header.Seq <= w.Log.FellFrom && len(ws.node.Store.Headers(w.Log.Key, w.Header.Seq)) == 0
 	if !repairs && !w.passing {
 		ws.node.Bulk.Saving(&w.Transfer)
 	}
@@ -44,7 +44,7 @@ func (ws *Wants) timeSaving(w *Want) {
 
 // timeSaved has a block timed that has just been saved, unless it only repairs damage.
 func (ws *Wants) timeSaved(w *Want) {
-	repaired := w.Header.Seq <= w.Log.FellFrom && len(ws.node.Store.Versions(w.Log.Key, w.Header.Seq)) == 1
+	repaired := w.Header.Seq <= w.Log.FellFrom && len(ws.node.Store.Headers(w.Log.Key, w.Header.Seq)) == 1
 	if !repaired {
 		ws.node.Bulk.Time(&w.Transfer, ws.limiter.LastLimited(w.Log))
 	}

@@ -30,7 +30,7 @@ func (ls *Set) ShowsSibling(l *Log, h *wire.Head) bool {
 // an old disk may have signed that again. No node need hold both versions, so no fork would show it.
 func (ls *Set) MayReuseNumber(l *Log, h *wire.Head) bool {
 	return h.Start <= h.Through && ls.Expired(l, h.Through) && (h.Through < l.Top || l.OtherTip(h)) &&
-		len(ls.node.Store.Versions(l.Key, h.Through)) == 0
+		len(ls.node.Store.Headers(l.Key, h.Through)) == 0
 }
 
 // Keeps reports whether the node still has what it saved of a key that it no longer lists. l may be nil.

@@ -132,7 +132,7 @@ func (ls *Set) loadUncontested(l *Log) {
 func (ls *Set) NoteVersions(l *Log, seq uint64) {
 	for _, at := range [...]uint64{seq - 1, seq} {
 		i, known := l.forks.search(at)
-		versions := ls.node.Store.Versions(l.Key, at)
+		versions := ls.node.Store.Headers(l.Key, at)
 		if len(versions) < 2 && !ls.lateSibling(l, at) {
 			if known {
 				l.forks, l.forkSum = slices.Delete(l.forks, i, i+1), Print{}
@@ -142,7 +142,7 @@ func (ls *Set) NoteVersions(l *Log, seq uint64) {
 		if !known {
 			l.forks = slices.Insert(l.forks, i, fork{})
 		}
-		next := ls.node.Store.Versions(l.Key, at+1)
+		next := ls.node.Store.Headers(l.Key, at+1)
 		unnamed := func(h *block.Header) bool {
 			twin := func(other *block.Header) bool { return other.Hash == h.Hash && other.Label != h.Label } // a successor names no label
 			return !slices.ContainsFunc(next, func(n *block.Header) bool { return n.Prev == h.Hash }) || slices.ContainsFunc(versions, twin)
@@ -152,14 +152,14 @@ func (ls *Set) NoteVersions(l *Log, seq uint64) {
 		l.forks[i], l.forkSum = fork{at, ls.Fingerprint(l, at), end}, Print{}
 	}
 	noted := func(h *block.Header) bool { return h.Producer == l.Key && h.Seq == seq }
-	if versions := ls.node.Store.Versions(l.Key, seq); full(versions) && !slices.ContainsFunc(ls.capped, noted) {
+	if versions := ls.node.Store.Headers(l.Key, seq); full(versions) && !slices.ContainsFunc(ls.capped, noted) {
 		ls.capped = env.AppendLatest(ls.capped, MaxNamed, versions[0])
 	}
 }
 
 // Capped returns one version of some of the numbers of which the node takes no more unasked.
 func (ls *Set) Capped() []*block.Header {
-	return slices.DeleteFunc(slices.Clone(ls.capped), func(h *block.Header) bool { return !full(ls.node.Store.Versions(h.Producer, h.Seq)) })
+	return slices.DeleteFunc(slices.Clone(ls.capped), func(h *block.Header) bool { return !full(ls.node.Store.Headers(h.Producer, h.Seq)) })
 }
 
 // lateSibling reports whether a number has expired here, and yet has a version inside the window that is a replacement, or ends
@@ -169,7 +169,7 @@ func (ls *Set) lateSibling(l *Log, seq uint64) bool {
 	late := func(h *block.Header) bool {
 		return h.Replaces || ls.Expired(l, seq) && !ls.PastWindow(h) && !ls.NamedNext(l, seq, h.Hash)
 	}
-	return seq < l.Base && slices.ContainsFunc(ls.node.Store.Versions(l.Key, seq), late) && ls.InWindow(l, seq)
+	return seq < l.Base && slices.ContainsFunc(ls.node.Store.Headers(l.Key, seq), late) && ls.InWindow(l, seq)
 }
 
 // differ reports whether versions of one number have several bodies.

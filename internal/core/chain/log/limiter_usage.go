@@ -161,7 +161,7 @@ func (lm *Limiter) measureAbsence(l *Log) {
 	}
 	started := Allowance{lm.node.Started, lm.node.Started}
 	use.mayMiss = new(started.minus(lm.usedByHeld(l)))
-	for _, h := range lm.node.Store.Versions(l.Key, l.Through) {
+	for _, h := range lm.node.Store.Headers(l.Key, l.Through) {
 		if _, known := lm.node.PublishedHeld(h); known {
 			use.missed = use.missed.AtLeast(*use.mayMiss)
 		}

@@ -13,7 +13,7 @@ import (
 // ProvenParent returns the held block that a header names with its history, or nil unless there is just one. Versions
 // that differ only in their labels have one lineage, and a replica may hold either.
 func (ls *Set) ProvenParent(h *block.Header) *block.Header {
-	parents := slices.DeleteFunc(ls.node.Store.Versions(h.Producer, h.Seq-1), func(v *block.Header) bool { return !h.Follows(v) })
+	parents := slices.DeleteFunc(ls.node.Store.Headers(h.Producer, h.Seq-1), func(v *block.Header) bool { return !h.Follows(v) })
 	if h.Parent == 0 || len(parents) != 1 {
 		return nil
 	}
@@ -22,7 +22,7 @@ func (ls *Set) ProvenParent(h *block.Header) *block.Header {
 
 // predecessor returns the held block that a header names with its history, or nil.
 func (ls *Set) predecessor(h *block.Header) *block.Header {
-	versions := ls.node.Store.Versions(h.Producer, h.Seq-1)
+	versions := ls.node.Store.Headers(h.Producer, h.Seq-1)
 	if i := slices.IndexFunc(versions, h.Follows); i >= 0 {
 		return versions[i]
 	}
@@ -66,7 +66,7 @@ func (ls *Set) HoldsDownTo(h *block.Header, first uint64) bool {
 func (ls *Set) Descends(h, from *block.Header) bool {
 	if h == nil || h.Seq < from.Seq {
 		return false
-	} else if len(ls.node.Store.Versions(from.Producer, from.Seq)) == 1 && !slices.Contains(ls.node.Store.Unlinked(from.Producer), from.Seq) {
+	} else if len(ls.node.Store.Headers(from.Producer, from.Seq)) == 1 && !slices.Contains(ls.node.Store.Unlinked(from.Producer), from.Seq) {
 		return true
 	}
 	for h != nil && h.Seq > from.Seq {
@@ -102,7 +102,7 @@ func (ls *Set) KeptAt(l *Log) []store.Position {
 
 // NamedNext reports whether a header that the node keeps names a hash as that of block seq.
 func (ls *Set) NamedNext(l *Log, seq uint64, hash ident.Hash) bool {
-	return slices.ContainsFunc(append(ls.node.Store.Versions(l.Key, seq+1), ls.Latest(l)), func(next *block.Header) bool {
+	return slices.ContainsFunc(append(ls.node.Store.Headers(l.Key, seq+1), ls.Latest(l)), func(next *block.Header) bool {
 		return next != nil && next.Seq == seq+1 && next.Prev == hash
 	})
 }
@@ -119,7 +119,7 @@ func (ls *Set) Replaced(h *block.Header) bool {
 // NeedsPredecessor reports whether a held block's missing predecessor counts: it may be inside the window, is not replaced,
 // and its bytes are not held under its number. Bytes that are published again can have another lineage.
 func (ls *Set) NeedsPredecessor(h *block.Header) bool {
-	return ls.node.Store.Replacement(h.Producer, h.Seq-1) == nil && ls.node.Store.Find(h.Producer, h.Seq-1, h.Prev) == nil && !ls.PastWindow(h)
+	return ls.node.Store.Replacement(h.Producer, h.Seq-1) == nil && ls.node.Store.FindHeader(h.Producer, h.Seq-1, h.Prev) == nil && !ls.PastWindow(h)
 }
 
 // Branch is what a replica must hold of a block: every held block that is or may be its predecessor.
@@ -164,7 +164,7 @@ func (ls *Set) BranchOf(l *Log, h *block.Header) Branch {
 
 // endsThrough returns the held blocks up to a number that no other among them follows. One may come twice.
 func (ls *Set) endsThrough(l *Log, last uint64) []*block.Header {
-	ends, first := ls.node.Store.Versions(l.Key, last), ls.heldFrom(l.Key)
+	ends, first := ls.node.Store.Headers(l.Key, last), ls.heldFrom(l.Key)
 	numbers := ls.node.Store.Unlinked(l.Key)
 	for _, f := range l.forks {
 		numbers = append(numbers, f.seq)
@@ -173,8 +173,8 @@ func (ls *Set) endsThrough(l *Log, last uint64) []*block.Header {
 		if seq < first || seq >= last {
 			continue
 		}
-		next := ls.node.Store.Versions(l.Key, seq+1)
-		for _, h := range ls.node.Store.Versions(l.Key, seq) {
+		next := ls.node.Store.Headers(l.Key, seq+1)
+		for _, h := range ls.node.Store.Headers(l.Key, seq) {
 			if !h.NeededBy(next, nil) {
 				ends = append(ends, h)
 			}
@@ -227,7 +227,7 @@ func (ls *Set) heldFrom(key ident.Key) uint64 {
 
 // grandparent returns the held block that a header's missing predecessor follows, or nil.
 func (ls *Set) grandparent(h *block.Header) *block.Header {
-	for _, v := range ls.node.Store.Versions(h.Producer, h.Seq-2) {
+	for _, v := range ls.node.Store.Headers(h.Producer, h.Seq-2) {
 		if h.Parent != 0 && slices.ContainsFunc(v.Children(h.Prev), h.Follows) {
 			return v
 		}
@@ -244,7 +244,7 @@ func (ls *Set) unreplacedFrom(l *Log, h *block.Header, from uint64) uint64 {
 	for floor := max(from, l.forks[lowest].seq); h.Seq > floor; {
 		h = ls.node.Store.Descend(h, floor+1)
 		before := ls.node.Store.LastBelow(l.Key, h.Seq-1) // beyond a hole any version may be the ancestor
-		for _, v := range ls.node.Store.Versions(l.Key, h.Seq-1) {
+		for _, v := range ls.node.Store.Headers(l.Key, h.Seq-1) {
 			if h.Follows(v) {
 				before = v
 			}

@@ -221,7 +221,7 @@ func Mix(x uint64) uint64 {
 // Fingerprint sums up the versions held of one number. All full sets look alike, or nodes that
 // kept different ones would compare them for ever. So does the latest header with and without its body.
 func (ls *Set) Fingerprint(l *Log, seq uint64) Print {
-	versions := ls.node.Store.Versions(l.Key, seq)
+	versions := ls.node.Store.Headers(l.Key, seq)
 	if full(versions) {
 		return newPrint(Mix(seq), 0)
 	}
@@ -289,7 +289,7 @@ func (ls *Set) ShowPassed(l *Log, h *wire.Head, to *wire.Abilities, salt uint32)
 
 // InWindow reports whether a number is held, and inside the retention window by its age here.
 func (ls *Set) InWindow(l *Log, seq uint64) bool {
-	return slices.ContainsFunc(ls.node.Store.Versions(l.Key, seq), func(h *block.Header) bool {
+	return slices.ContainsFunc(ls.node.Store.Headers(l.Key, seq), func(h *block.Header) bool {
 		age, _ := ls.node.Store.Age(h, ls.node.Now())
 		return age <= ls.node.Store.Window()
 	})

@@ -40,7 +40,7 @@ func (ks *Keys) formsOf(p *publisher, l *log.Log, d *draft, seq uint64, prev ide
 			forms = append(forms, f)
 		}
 	}
-	restores := len(ks.node.Store.Versions(l.Key, seq)) == 0 && ks.logs.NamedNext(l, seq, d.hash)
+	restores := len(ks.node.Store.Headers(l.Key, seq)) == 0 && ks.logs.NamedNext(l, seq, d.hash)
 	if !d.Replace {
 		return forms
 	}

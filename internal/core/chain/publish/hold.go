@@ -62,7 +62,7 @@ func (ks *Keys) RenewHolds() (all []store.Hold) {
 
 // ageOfFirstPending returns zero if no such block is held.
 func (ks *Keys) ageOfFirstPending(p *publisher) (oldest time.Duration) {
-	for _, h := range ks.node.Store.Versions(p.Key, p.firstPending) {
+	for _, h := range ks.node.Store.Headers(p.Key, p.firstPending) {
 		age, _ := ks.node.Store.Age(h, ks.node.Now())
 		oldest = max(oldest, age)
 	}

@@ -22,7 +22,7 @@ func (ks *Keys) linkAt(p *publisher, l *log.Log, seq uint64) (ident.Hash, block.
 			return h.Hash, h.LongLineage()
 		}
 	}
-	for _, next := range ks.node.Store.Versions(l.Key, seq+1) { // the block that is being replaced knows its predecessor
+	for _, next := range ks.node.Store.Headers(l.Key, seq+1) { // the block that is being replaced knows its predecessor
 		if fits(next.Prev) {
 			return next.Prev, next.ParentLineage()
 		}
@@ -33,7 +33,7 @@ func (ks *Keys) linkAt(p *publisher, l *log.Log, seq uint64) (ident.Hash, block.
 // heldLink returns the block that linkAt names, or nil if it is not held.
 func (ks *Keys) heldLink(p *publisher, l *log.Log, seq uint64) *block.Header {
 	hash, lineage := ks.linkAt(p, l, seq)
-	for _, h := range slices.Insert(ks.node.Store.Versions(l.Key, seq), 0, ks.node.Store.Preferred(l.Key, seq)) {
+	for _, h := range slices.Insert(ks.node.Store.Headers(l.Key, seq), 0, ks.node.Store.Preferred(l.Key, seq)) {
 		if h != nil && h.Hash == hash && h.Lineage() == lineage.Short {
 			return h
 		}
@@ -43,7 +43,7 @@ func (ks *Keys) heldLink(p *publisher, l *log.Log, seq uint64) *block.Header {
 
 // knownAt returns the headers that a key is known to have signed for a number, held or not. One may come twice.
 func (ks *Keys) knownAt(p *publisher, l *log.Log, seq uint64) []*block.Header {
-	known := slices.Concat(ks.node.Store.Versions(l.Key, seq), []*block.Header{p.last, ks.logs.Latest(l)}, p.damaged, p.shown)
+	known := slices.Concat(ks.node.Store.Headers(l.Key, seq), []*block.Header{p.last, ks.logs.Latest(l)}, p.damaged, p.shown)
 	for _, b := range p.pending {
 		known = append(known, b.header)
 	}

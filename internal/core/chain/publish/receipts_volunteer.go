@@ -74,7 +74,7 @@ func (rc *Receipts) lostBelow(l *log.Log, h *block.Header, m *wire.Confirm) (los
 func (rc *Receipts) bodiesFrom(h *block.Header, base uint64) uint64 {
 	st := rc.node.Store
 	for seq := st.LastPassedBelow(h.Producer, h.Seq); seq >= max(base, 1); seq = st.LastPassedBelow(h.Producer, seq) {
-		if slices.ContainsFunc(st.Versions(h.Producer, seq), func(b *block.Header) bool { return st.Passed(b) && rc.logs.Descends(h, b) }) {
+		if slices.ContainsFunc(st.Headers(h.Producer, seq), func(b *block.Header) bool { return st.Passed(b) && rc.logs.Descends(h, b) }) {
 			return seq + 1
 		}
 	}

@@ -20,7 +20,7 @@ var errFewPeers = fmt.Errorf("%w: too few of its peers answer for it to sign yet
 // mayAddVersion reports whether enough peers have been heard since a draft came. Each side of a partition has its share of the
 // further versions that every release takes, so all sides together stay within those. A first replacement needs nobody.
 func (ks *Keys) mayAddVersion(l *log.Log, d *draft, seq uint64) bool {
-	held := len(ks.node.Store.Versions(l.Key, seq))
+	held := len(ks.node.Store.Headers(l.Key, seq))
 	return held <= 1 || float64(held) <= (log.SpreadByAll-1)*ks.shareHeard(d)
 }
 

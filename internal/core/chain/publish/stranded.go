@@ -40,7 +40,7 @@ func (b peerBases) reachedBy(count int, respondents peers.Respondents) uint64 {
 // mayHaveExpired is false for a number that the node holds only in versions inside the window. A receipt's base just
 // above such a number, or a forked one, says nothing about retention: nodes of 92772d5 also put it above the last fork.
 func (ks *Keys) mayHaveExpired(p *publisher, seq uint64) bool {
-	versions := ks.node.Store.Versions(p.Key, seq)
+	versions := ks.node.Store.Headers(p.Key, seq)
 	return len(versions) == 0 || slices.ContainsFunc(versions, ks.logs.PastWindow)
 }
 
@@ -76,7 +76,7 @@ func (ks *Keys) stranded(p *publisher) *block.Header {
 		if !ks.node.Store.MadeHere(h) || ks.logs.PastWindow(h) {
 			continue
 		}
-		replicated := ks.node.Network.Confirmations > 0 && h.Seq <= ks.confirmedThrough(p) && len(ks.node.Store.Versions(p.Key, h.Seq)) == 1
+		replicated := ks.node.Network.Confirmations > 0 && h.Seq <= ks.confirmedThrough(p) && len(ks.node.Store.Headers(p.Key, h.Seq)) == 1
 		if !replicated {
 			return h
 		}

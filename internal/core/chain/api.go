@@ -93,6 +93,9 @@ func (c *Chain) Limited() []Limited { return c.limiter.Limited() }
 // Ready reports whether the node has checked its heads with its peers and caught up.
 func (c *Chain) Ready() bool { return c.node.Sync.Ready() }
 
+// WatchReadiness has a function called whenever Ready changes. After a sleep that is when the node wakes.
+func (c *Chain) WatchReadiness(changed func()) { c.node.Sync.Watch(changed) }
+
 // Why returns why the node is not ready, or nothing.
 func (c *Chain) Why() Reason { return c.catchup.Tracker.Why() }
 

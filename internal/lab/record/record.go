@@ -33,7 +33,7 @@ type Record struct {
 	// Tolerance is how far apart two times must be before their order proves anything: zero in a
 	// simulation, and on real machines the lag between an event and its time stamp.
 	Tolerance time.Duration
-	// StatusLag is how long a node may have been unready before the record says so.
+	// StatusLag is how long a node's application may take to learn that it is ready or unready.
 	StatusLag time.Duration `json:",omitzero"`
 	// Machines is how many a real run was dealt over, and Origin when it began to measure.
 	Machines int       `json:",omitzero"`

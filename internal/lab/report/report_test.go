@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -23,7 +24,7 @@ const hostile = "<script>\x1b[2J"
 
 // judged returns a run of the built-in scenario in which only the first block is published. It
 // reaches the given number of nodes, each a step after the one before. With none, nothing happens.
-func judged(t *testing.T, reached int, step time.Duration) *check.Result {
+func judged(t *testing.T, reached int, step time.Duration, hosts ...record.Host) *check.Result {
 	s := scenario.Builtin()
 	s.Name, s.Links[1].Name = hostile, hostile
 	p, err := plan.New(s)
@@ -33,6 +34,9 @@ func judged(t *testing.T, reached int, step time.Duration) *check.Result {
 	const slot = 2 // the first that is measured
 	h := &block.Header{Producer: p.Nodes[p.Slots[slot].Producer].Key, Seq: 1, Hash: ident.Hash{1}}
 	whole := &record.Record{Mode: record.Real, Strategy: "striped", Scenario: s, Hosts: []record.Host{{Limits: []string{hostile}}}}
+	if len(hosts) > 0 {
+		whole.Hosts, whole.Machines = hosts, len(hosts)
+	}
 	schedule := p.Schedule()
 	for i := range p.Nodes {
 		r := record.NewRecorder(i, schedule)
@@ -114,5 +118,18 @@ func TestDrawingsHoldOnlyNumbersAndText(t *testing.T) {
 				t.Fatal("the SVG is not XML:", err)
 			}
 		}
+	}
+}
+
+func TestTheReportCountsViolationsOnSoundMachines(t *testing.T) {
+	starved := record.Host{Index: 1, Load: record.Load{Uses: []record.Use{{User: 800, Stolen: 200}}}}
+	result := judged(t, 1, 0, record.Host{}, starved)
+	sound, all := result.OnSound[check.Lacking], result.Broken[check.Lacking]
+	var out bytes.Buffer
+	if err := report.Text(&out, result); err != nil {
+		t.Fatal(err)
+	}
+	if 3*sound < all || 3*sound > 2*all || !strings.Contains(out.String(), fmt.Sprintf(`%d of the %d of the kind "lacking" were on sound`, sound, all)) {
+		t.Errorf("%d of %d are on the sound one of two machines:\n%s", sound, all, &out)
 	}
 }

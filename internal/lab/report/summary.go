@@ -45,6 +45,11 @@ func verdicts(r *check.Result) []verdict {
 			*details = append(*details, fmt.Sprintf("and %d more of the kind %q", r.Broken[v.Rule]-detailsShown, v.Rule))
 		}
 	}
+	for _, rule := range largestFirst(r.Broken) {
+		if details := &all[rule.Promise()-1].Details; r.Mode == record.Real {
+			*details = append(*details, fmt.Sprintf("%d of the %d of the kind %q were on sound machines", r.OnSound[rule], r.Broken[rule], rule))
+		}
+	}
 	return all
 }
 
@@ -163,9 +168,9 @@ func rates(all map[string]float64) string {
 	return cmp.Or(strings.Join(parts, ", "), "not counted by type")
 }
 
-func largestFirst[N cmp.Ordered](all map[string]N) []string {
+func largestFirst[K ~string, N cmp.Ordered](all map[K]N) []K {
 	names := slices.Sorted(maps.Keys(all))
-	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(all[b], all[a]) })
+	slices.SortStableFunc(names, func(a, b K) int { return cmp.Compare(all[b], all[a]) })
 	return names
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -64,7 +65,7 @@ func (l *Lab) writeCheckpoint() error {
 	}
 	for _, m := range l.members {
 		m.mu.Lock()
-		state, err := json.Marshal(memberState{&m.recorder.Node, m.cursor, m.done})
+		state, err := json.Marshal(memberState{m.recordSoFar(), m.cursor, m.done})
 		m.mu.Unlock()
 		if err != nil {
 			return err
@@ -77,6 +78,17 @@ func (l *Lab) writeCheckpoint() error {
 		return err
 	}
 	return durable.Replace(l.checkpointFile(), text)
+}
+
+// recordSoFar returns the node's record with the counters of its present life, which are otherwise added only when that ends.
+// It is called with mu held.
+func (m *member) recordSoFar() *record.Node {
+	sofar := record.Recorder{Node: m.recorder.Node}
+	if m.process != nil {
+		sofar.Counters = maps.Clone(sofar.Counters)
+		sofar.AddCounters(m.process.counters)
+	}
+	return &sofar.Node
 }
 
 func (l *Lab) readCheckpoint() (*checkpoint, error) {

@@ -173,6 +173,7 @@ func (c *child) NewCore(config core.Config) *core.Node {
 	}
 	n := c.listener.NewCore(config, config.Remembered)
 	misbehave.Intercept(n.Uplink, c.filter.Intercept)
+	c.watchStanding(n, config.Env)
 	return n
 }
 

@@ -24,7 +24,7 @@ func life(t *testing.T, m *member, disk store.FS, work func(*store.Store)) {
 	s := st.Open(t, c.watchDisk(disk))
 	c.reportOpened(s)
 	work(s)
-	m.readReports(&pipe)
+	m.readReports(new(process), &pipe)
 }
 
 func TestTheRecordHasEveryBlockOnADiskWheneverItsNodeWasKilled(t *testing.T) {

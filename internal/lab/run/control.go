@@ -53,12 +53,13 @@ type settings struct {
 
 // report has one of its fields set.
 type report struct {
-	Opened *record.Inventory // its time is on the common clock
-	Saved  *saved
-	Steps  *record.Steps // its time is on the common clock
-	Heard  *record.Heard // its times are on the common clock
-	Hint   *record.Hint  // likewise
-	Usage  *usage
+	Opened   *record.Inventory // its time is on the common clock
+	Saved    *saved
+	Steps    *record.Steps // its time is on the common clock
+	Heard    *record.Heard // its times are on the common clock
+	Hint     *record.Hint  // likewise
+	Usage    *usage
+	Standing *standing
 }
 
 type saved struct {

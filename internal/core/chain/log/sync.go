@@ -14,7 +14,11 @@ type Sync struct {
 	id      uint32
 	suspend int // the number of the last that was noticed
 	located bool
+	watcher func() // or nil
 }
+
+// Watch has a function called after each event that makes the node ready, or ends that.
+func (s *Sync) Watch(changed func()) { s.watcher = changed }
 
 // Phase returns the present phase.
 func (s *Sync) Phase() Phase { return s.phase }
@@ -31,8 +35,12 @@ func (s *Sync) Advance(e Event) {
 			s.reached[p] = env.Never
 		}
 	}
+	changed := (s.phase == Ready) != (next == Ready)
 	if s.phase = next; next.Starting() {
 		s.reached[next] = s.env.Now()
+	}
+	if changed && s.watcher != nil {
+		s.watcher()
 	}
 }
 

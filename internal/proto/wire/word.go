@@ -37,6 +37,9 @@ const (
 	WordReused                        // its records of branches that came after their numbers had expired
 )
 
+// Confirms reports whether a publish waits for the answer.
+func (k WordKind) Confirms() bool { return k == WordReceipt || k == WordPresent }
+
 // WordSalt is drawn for each question, so that no earlier answer fits.
 type WordSalt [16]byte
 

@@ -1,6 +1,9 @@
 package overlay
 
 import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
@@ -14,6 +17,8 @@ const (
 	maxCallers = 16_384
 	// subnetCallers is one public subnet's places. With fewer, a flood that comes first needs more subnets to take them all.
 	subnetCallers = 32
+	// A caller has repeated a poll by about stalePoll. Longer answers more polls twice while the node lags.
+	stalePoll = 500 * time.Millisecond
 )
 
 // callers counts the places that are taken.
@@ -72,4 +77,22 @@ func (o *Overlay) named(key ident.Key) bool {
 // protected reports whether a session is never closed for room.
 func (o *Overlay) protected(c *contact) bool {
 	return c.chosen || c.place.taken || o.private(c) || o.trustedNode(c.Key) != nil
+}
+
+// Sheds reports whether a listed node leaves a caller's poll unanswered, since that has waited so long on this host.
+// Every confirmation depends on the node's own blocks and receipts, which would otherwise wait behind thousands of those.
+func (o *Overlay) Sheds(from *peer.Peer, m wire.Message, waited time.Duration) bool {
+	if waited < stalePoll || !o.callers.served {
+		return false
+	}
+	if c := contactOf(from); c.chosen || c.listed || o.trustedNode(c.Key) != nil {
+		return false
+	}
+	switch m := m.(type) {
+	case *wire.Digest, *wire.Hint, *wire.VoteTally, *wire.VoteCensusWant:
+		return true
+	case *wire.AskWord:
+		return !m.Kind.Confirms()
+	}
+	return false
 }

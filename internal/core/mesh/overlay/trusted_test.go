@@ -209,3 +209,62 @@ func TestTwoNodesThatArePartedFromALargeNetworkStayInTouchIfOneTrustsTheOther(t 
 		t.Error("it is still alone")
 	}
 }
+
+func TestATrustedNodeThatLagsDrawsNoCallsToTheOthers(t *testing.T) {
+	t.Parallel()
+	_, _, others := trustingNet(t, 30)
+	node := others[0]
+	for _, lag := range []time.Duration{time.Second, 0} {
+		node.Turn(func() {
+			first := node.KeptTrusted()[0]
+			first.Unready = true
+			first.SetLag(lag)
+			node.keepTrusted()
+		})
+		if kept := len(node.KeptTrusted()); kept == KeptListed != (lag > 0) {
+			t.Errorf("beside an unready node with a lag of %v, it keeps %d sessions", lag, kept)
+		}
+	}
+}
+
+func TestATrustedNodeIsDialedOnlyWhileSomethingWaitsForIt(t *testing.T) {
+	t.Parallel()
+	n, listed, others := trustingNet(t, 30)
+	node := others[0]
+	spare := listed[slices.IndexFunc(listed, func(l *testNode) bool { return !node.keeps(l) })]
+	spare.Crash()
+	n.run(time.Minute)
+	node.Turn(func() { node.CallTrusted(spare.key()) })
+	n.run(10 * time.Second)
+	dials := node.trustedNode(spare.key()).dials
+	if n.run(20 * time.Second); dials == 0 || node.trustedNode(spare.key()).dials != dials {
+		t.Errorf("%d dials have become %d", dials, node.trustedNode(spare.key()).dials)
+	}
+}
+
+func TestAListedNodeShedsOnlyItsCallersStalePolls(t *testing.T) {
+	t.Parallel()
+	_, listed, others := trustingNet(t, 150)
+	trusted := listed[0]
+	caller := trusted.roster.randomContact(func(c *contact) bool { return c.place.taken && !c.chosen && trusted.trustedNode(c.Key) == nil })
+	contact := trusted.roster.randomContact(func(c *contact) bool { return c.chosen })
+	for name, c := range map[string]struct {
+		at     *testNode
+		from   *peer.Peer
+		m      wire.Message
+		waited time.Duration
+		shed   bool
+	}{
+		"a stale poll":            {trusted, &caller.Peer, &wire.Digest{}, time.Second, true},
+		"a stale question":        {trusted, &caller.Peer, &wire.AskWord{Kind: wire.WordKeys}, time.Second, true},
+		"a fresh poll":            {trusted, &caller.Peer, &wire.Digest{}, time.Millisecond, false},
+		"a request for a receipt": {trusted, &caller.Peer, &wire.AskWord{Kind: wire.WordReceipt}, time.Second, false},
+		"an answer":               {trusted, &caller.Peer, &wire.Heads{}, time.Second, false},
+		"a contact's poll":        {trusted, &contact.Peer, &wire.Digest{}, time.Second, false},
+		"at another node":         {others[0], &caller.Peer, &wire.Digest{}, time.Second, false},
+	} {
+		if c.at.Sheds(c.from, c.m, c.waited) != c.shed {
+			t.Errorf("%s: shed is %v", name, !c.shed)
+		}
+	}
+}

@@ -15,6 +15,8 @@ const (
 	unprovenPerSecond, unprovenBurst = 100, 200
 	provenPerSecond, provenBurst     = 600, 600
 	subnetPerSecond, subnetBurst     = 10, 50
+	// stalePerSecond bounds the Hellos that are taken although their callers have had time to repeat them.
+	stalePerSecond, staleBurst = 10, 50
 	// cheapPerSecond bounds the answers that cost no key exchange: Cookies and repeated Welcomes.
 	cheapPerSecond, cheapBurst = 5000, 2000
 
@@ -50,15 +52,16 @@ type acceptor struct {
 	order    []uint32 // indexes, oldest first, of finished handshakes too
 	expiry   *env.Timer
 
-	unproven, proven, cheap env.Bucket
-	subnets                 *[subnetBuckets]env.Bucket
+	unproven, proven, cheap, stale env.Bucket
+	subnets                        *[subnetBuckets]env.Bucket
 }
 
 // onHello answers a Hello that has waited for some time on this host.
 func (l *Layer) onHello(from netip.AddrPort, packet []byte, waited time.Duration) {
 	// A node that lags passes over a Hello which its caller has had time to repeat. Key exchanges would
-	// otherwise lengthen its turns until every answer came after the caller had given up.
-	if min(waited, l.env.Lag()) >= firstWait {
+	// otherwise lengthen its turns until every answer came after the caller had given up. A crowd at its start does that
+	// before any lag is measured, so it takes only a few such Hellos in any case.
+	if waited >= firstWait && (l.env.Lag() >= firstWait || !l.acceptor.stale.Take(l.env.Now(), 1, stalePerSecond, staleBurst)) {
 		l.env.Count("drop_handshake_no_time")
 		return
 	}

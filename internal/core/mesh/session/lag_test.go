@@ -75,3 +75,18 @@ func TestARestartedNodeThatLagsInvitesItsOldPeersAFewAtATime(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdOfOldHellosGetsFewKeyExchangesBeforeAnyLagShows(t *testing.T) {
+	const callers = 150
+	w, b, _ := newPair()
+	for i := range callers {
+		a := w.add(fmt.Sprintf("10.1.0.%d:7000", i+1), "test")
+		a.dial(b)
+		hello := w.flying[0].Bytes
+		b.Open(wire.Datagram{Addr: a.addr, Size: len(hello), Bytes: hello, Waited: time.Second})
+		w.flying = nil
+	}
+	if dropped := b.env.Counts()["drop_handshake_no_time"]; dropped < callers/2 || dropped == callers {
+		t.Errorf("it has passed over %d of %d", dropped, callers)
+	}
+}

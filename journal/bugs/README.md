@@ -313,6 +313,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A node that was cut off during its start stayed ready for good](cut-off-stays-ready.md)
 - [A network whose memories of peers were all damaged did not start](damaged-memories-need-force-ready.md)
 - [A dead first name server kept a node from joining](dead-first-nameserver.md)
+- [A node behind a deep queue on UDP stayed ready while it was behind](deep-queue-hides-a-lag.md)
 - [Old blocks were saved as 10 s old, and kept a full node unready](doubted-age-keeps-disk-full.md)
 - [The last answer of a cut-off peer kept a node ready a second too long](cut-off-peer-hides-a-lag.md)
 - [Two of three dual-stack bootstrap nodes were no quorum](dual-stack-fresh-no-quorum.md)
@@ -380,10 +381,12 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A node was unready for a moment as a corrupt holder recovered](unready-as-a-corrupt-holder-recovers.md)
 - [A node is unready for a block that still comes in time](unready-for-a-block-that-comes-in-time.md)
 - [Nodes that lacked nothing were unready](unready-with-nothing-lacking.md)
+- [A validator was ready while its sentries still fetched what a trusted node had named](validator-outruns-its-sentries.md)
 - [After visitors left, no restarted node became ready](visitors-leave-and-no-restart-is-ready.md)
 
 ## Keys that leave, and trusted nodes
 
+- [Trusted nodes that lagged drew more callers, and confirmed nothing](lag-draws-callers.md)
 - [A block that reused an expired number expired untold](reused-number-expires-untold.md)
 - [Idle keys pushed a removed producer out of the trusted nodes' list](idle-keys-push-out-a-removed-producer.md)
 - [A joiner took a thief's block while it paged the trusted nodes' list](joiner-saves-while-it-pages.md)
@@ -918,6 +921,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [TestCrashes had no block in its freeze on an overloaded machine](crash-test-proves-nothing.md)
 - [A test dialed before both ends had the session](dial-test-waits-for-one-end.md)
 - [Eight of 2,400 fresh schedules are late or upload too much (open)](eight-fresh-schedules.md)
+- [The lab's record was wrong on starved machines](lab-polls-starved-nodes.md)
 - [`FuzzUnpack` failed within a minute](list-has-two-encodings.md)
 - [Schedules that were listed as not traced](open-schedules-traced.md)
 - [CometBFT's test of the retention waited twice for one pruning](retention-test-waits-twice.md)

@@ -41,3 +41,8 @@ So a name again stands for as many nodes as it has addresses of one family.
 That takes a name whose families lead to different machines, a partition between them, and nodes that remember nobody. Readers get the blocks of both sides.
 
 A second reader (a model) could not break this proof.
+
+## With trusted nodes
+
+The proof needs a network whose only way to begin is the name. With trusted nodes listed it has another, so each address of a name then counts as a node, unless two are known to lead to one key.
+`TestTwoListedMachinesBehindOneDualStackNameAreNotBothAQuorum` failed before. The cost: a node that remembers nobody and reaches only one family needs ready peers, or most trusted nodes.

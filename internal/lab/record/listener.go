@@ -54,7 +54,7 @@ type correspondent struct {
 // exchange is a question what a peer holds, and the parts of the answer that have come.
 type exchange struct {
 	Exchange
-	asked map[uint32]ident.Subtree // by nonce
+	asked map[uint32]ident.Subtree // by the nonce of the first try
 	open  map[ident.Subtree]bool   // the ranges of producers that are unanswered
 }
 
@@ -199,7 +199,7 @@ func (l *Listener) asked(to *correspondent, m *wire.Digest) {
 	}
 	repeat := false
 	if to.exchange != nil {
-		_, repeat = to.exchange.asked[m.Nonce]
+		_, repeat = to.exchange.asked[wire.QueryOf(m.Nonce)]
 	}
 	if m.Range.Depth == 0 && !repeat {
 		to.exchange = &exchange{
@@ -208,7 +208,7 @@ func (l *Listener) asked(to *correspondent, m *wire.Digest) {
 		}
 	}
 	if to.exchange != nil {
-		to.exchange.asked[m.Nonce] = m.Range
+		to.exchange.asked[wire.QueryOf(m.Nonce)] = m.Range
 	}
 }
 
@@ -328,7 +328,7 @@ func (l *Listener) noteHeads(from *correspondent, arrived Arrived, m *wire.Heads
 	if e == nil {
 		return
 	}
-	names, asked := e.asked[m.Nonce]
+	names, asked := e.asked[wire.QueryOf(m.Nonce)]
 	if !asked || !e.open[names] {
 		return
 	}

@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"slices"
+
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
@@ -37,6 +39,9 @@ func (rec *Records) RunKeyQuery(from *peer.Peer, m *wire.KeyQuery) bool {
 		*e = keyQuery{start: m.Start, blocks: m.Blocks, blind: blind, since: now}
 		rec.heads.AskTrusted(now) // the peer waits for what they name, and can get it only from here
 	}
+	if !m.Blocks && rec.fetchesTrustedNamed(e.since) {
+		return false
+	}
 	if e.done {
 		return true
 	}
@@ -60,6 +65,20 @@ func (rec *Records) RunKeyQuery(from *peer.Peer, m *wire.KeyQuery) bool {
 	}
 	e.done = allAnswered && allShown || now-e.since >= log.AnswerWait
 	return e.done
+}
+
+// fetchesTrustedNamed reports whether the node is being served a block from before a key query, which a trusted node has claimed
+// in answer to it. The private peer waits for that block, and can see nothing of it until this node has saved it.
+func (rec *Records) fetchesTrustedNamed(since env.Time) bool {
+	coming := func(w *Want) bool {
+		return w.Owed() && !w.NotYet() && w.Published() < since && w.Noted-since <= log.AnswerWait
+	}
+	return slices.ContainsFunc(rec.heads.Claimed(), func(l *log.Log) bool {
+		return !rec.limiter.Greedy(l) && slices.ContainsFunc(rec.heads.Claims(l), func(cl *peers.Claim) bool {
+			wants, _ := rec.wants.Between(l, 0, cl.Top)
+			return rec.heads.Trusted(cl.Row) && slices.ContainsFunc(wants, coming)
+		})
+	})
 }
 
 // nobodyClaims asks all contacts for a private peer that lacks a block of its own. It reports whether each has answered

@@ -20,7 +20,7 @@ const (
 )
 
 // reviewNamed marks the rows that have named something which the node has yet to save. It reports whether
-// the node waits for any block that was published before the start, and whether the cause is its own disk, limits or judge.
+// the node waits for any block that was published before the start, and whether the cause is its own disk, limits, judge or sentry.
 func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 	s := tr.start
 	clear(s.unmet)
@@ -29,6 +29,7 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 	s.spared = tr.toSpare()
 	tr.proveNamed()
 	waits = tr.reviewRelayed()
+	waitsForRoom = waits && tr.heads.Count((*peers.Row).Querying) > 0
 	for _, l := range tr.heads.Claimed() {
 		own := tr.node.Signs(l.Key)
 		greedy := tr.limiter.Greedy(l)

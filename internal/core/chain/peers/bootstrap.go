@@ -143,11 +143,18 @@ func (mem *Memory) keyAt(addr netip.AddrPort, p *peer.Peer) ident.Key {
 // They must be most of its nodes too, since one node may have several entries. An entry that is silent, or of an IP family
 // that the node cannot use, may be the second address of a node that has answered. It may also be a node of its own, so it
 // counts as one. But a silent node with an entry in each family then counts twice, so a majority in both families will do.
+//
+// A name's two families may lead to different machines. Only a network with trusted nodes allows for that: it has them for a quorum
+// if one of the addresses is dead.
 func (mem *Memory) mostBootstrap(has func(*Row) bool) bool {
+	size := bootstrapHosts.size
+	if len(mem.node.Trust.Listed()) > 0 {
+		size = bootstrapHosts.mostSize
+	}
 	mostOf := func(sets []bootstrapHosts) bool {
 		all, answered := 0, 0
 		for _, hosts := range sets {
-			all += hosts.size()
+			all += size(hosts)
 			for key := range hosts.keys() {
 				answered += log.One(key == mem.node.Self || mem.heads.Count(func(r *Row) bool { return r.Peer.Key == key && has(r) }) > 0)
 			}
@@ -157,6 +164,15 @@ func (mem *Memory) mostBootstrap(has func(*Row) bool) bool {
 	nodes := mem.bootstrapHosts()
 	mostNodes := mostOf(nodes) || mostOf(ofFamily(nodes, netip.Addr.Is4)) && mostOf(ofFamily(nodes, netip.Addr.Is6))
 	return mostNodes && mostOf(mem.bootstrapEntries())
+}
+
+// mostSize returns how many nodes the addresses stand for if no two lead to the same one, unless that is known.
+func (h bootstrapHosts) mostSize() int {
+	size := len(h.keys())
+	for _, key := range h {
+		size += log.One(key == ident.Key{})
+	}
+	return max(1, size)
 }
 
 // ofFamily returns the sets that may have an address of a family.

@@ -10,13 +10,13 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 )
 
-// TCP queues what a slow link cannot take, where UDP loses it. So all that a node is told, of heads and of ages, may be seconds old.
-// TCP loses no Digest either, so an answer's time from the first try shows how old. See journal/tcp.md.
+// A TCP connection or a router's deep buffer queues what a slow link cannot take. So all that a node is told, of heads and of ages,
+// may be seconds old. Each try of a Digest has its own nonce, so the answer shows how old. See journal/tcp.md.
 
 // delayPeers is how many peers' latest answers are compared. More resist more slow peers, and show a delay later.
 const delayPeers = 5
 
-// delays is how long answers have waited in connections.
+// delays is how long answers have waited on their way.
 type delays struct {
 	latest []delay // oldest first, one for each peer
 	peaks  []peak  // the medians that no later one has reached, oldest first
@@ -32,12 +32,9 @@ type delay struct {
 	held time.Duration
 }
 
-// note takes the answer of a chosen peer to a Digest that first left by TCP at asked. Tries by UDP may have been lost.
+// note takes the answer of a chosen peer to a Digest that left at asked.
 func (d *delays) note(from *peer.Peer, asked, now env.Time) {
-	sample := delay{from: from}
-	if from.TCP && asked != 0 {
-		sample.held = now - asked - from.LeastRTT()
-	}
+	sample := delay{from, now - asked - from.LeastRTT()}
 	d.latest = env.AppendLatest(slices.DeleteFunc(d.latest, func(old delay) bool { return old.from == from }), delayPeers, sample)
 	all := make([]time.Duration, 0, delayPeers)
 	for _, s := range d.latest {
@@ -48,7 +45,7 @@ func (d *delays) note(from *peer.Peer, asked, now env.Time) {
 	d.peaks = append(d.peaks, peak{now, median})
 }
 
-// Delay returns the longest that most answers have waited in TCP connections, within LateAfter of the latest.
+// Delay returns the longest that most answers have waited on their way, within LateAfter of the latest.
 func (tb *Table) Delay() time.Duration {
 	if len(tb.delays.peaks) == 0 {
 		return 0

@@ -31,7 +31,7 @@ type Row struct {
 	State RowState
 	// Chosen says that this node picked the peer. Others can offer blocks, but have no say in any decision.
 	Chosen     bool
-	queries    []query  // unanswered; the first DigestWindow have been sent
+	queries    []*query // unanswered; the first DigestWindow have been sent
 	Began      env.Time // the latest exchange
 	Asked      env.Time // when it was begun or taken up again
 	Heard      env.Time // the latest answer
@@ -66,6 +66,9 @@ func (r *Row) HasSay() bool { return r.Chosen && r.AsOf >= 0 && r.State < Silent
 
 // Vouches reports whether they are a ready peer's.
 func (r *Row) Vouches() bool { return r.HasSay() && r.Ready }
+
+// Querying reports whether the peer is a ready sentry that is still at work on this node's key query.
+func (r *Row) Querying() bool { return r.HasSay() && r.inTouch && !r.Ready }
 
 // digestPatience is the longest that one Digest to a prompt peer is waited for.
 const digestPatience = 600 * time.Millisecond

@@ -22,7 +22,7 @@ A log of its turns showed what the counts of messages had hidden. The work that 
 | Callers poll by its lag (trial) | 12.5 s |
 | Both | 12.4 s |
 | It asks back only 128 callers (trial; it can miss a block that only a caller holds) | 16.3 s |
-| Both of the first two, few old Hellos whatever the lag, stale polls dropped, no dials that nothing waits for, and a busy node fills its place (kept) | SEEDS |
+| Both of the first two, few old Hellos whatever the lag, stale polls dropped, no dials that nothing waits for, and a busy node fills its place (kept) | 1.7 s, and 1.6 s with another seed |
 
 The last four were measured only together. What callers do is not enough: they learn of the lag from the first answer, which is what is late. Dropping stale polls also works against callers that run `dfdd41a6`.
 

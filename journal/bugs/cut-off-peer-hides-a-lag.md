@@ -16,3 +16,5 @@ But freshness was looked at only after all four tries of a Digest, which take 2.
 **What is left.** The checker gives such a peer 2 s, and the node 3 s. So a peer that is cut off in the last 3 s before a block is due could still cost up to a second. No schedule has shown that.
 
 **Test.** `TestACutOffPeerDoesNotKeepANodeReady`.
+
+`TestAPeerThatIsCutOffJustBeforeABlockIsDueHidesNoLag` shows what is left, and is expected to fail. It wants the node unready 2.1 s after the cut. `TestOneHolderOfTwoPeersMakesNoNodeUnreadyWhenTheOthersAnswerIsLate` wants it ready through a cut of 2 s, after which the next answer can take another second. The node hears the same in both until then.

@@ -26,3 +26,8 @@ A signature or a nonce would not help, since the liar is the peer that was asked
 ## Cost
 
 A public address takes two bits of the filter, so twice as many strangers are mistaken for known: 6% with 1,000 recent addresses, by calculation.
+
+## A mapping of the last run
+
+`TestADialBackThroughTheLastRunsMappingIsNoProof` is expected to fail. We built a rule by which a dial-back from a new port counts for nothing in the first 45 s after a restart, unless the node has other grounds to claim Reachable ([the patch](../alternatives/no-proof-just-after-a-restart.patch)).
+It failed `TestANodeGetsProofThoughNoStrangerIsLeft`: a reachable node with one peer gets the same datagrams, and would need one answer too many at its next start.

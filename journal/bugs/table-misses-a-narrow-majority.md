@@ -38,3 +38,10 @@ The test first failed for another cause. Its nodes dropped their own requests, a
 `TestANodeIsBehindThoughItsTableMissesANarrowMajority` and `TestAMajorityOutOfSightCountsInTimeAndOnlyWhileItLasts` failed before the fix.
 `TestAMinorityThatSaysItTrailsMakesNoNodeUnready` and `TestPeersThatTrailForABlockWhichTheNodeHoldsDoNotMakeItUnready` hold its bounds.
 `TestANodeAmongEarlierReleasesIsBehindThoughItsTableMissesAMajority` is expected to fail.
+
+## With no holder in sight
+
+A node that reached no holder stayed ready, though all its peers trailed. Most of a panel that trail, and have all that it has, now make it unready. One such answer starts a census.
+With the usual 1.5 s of polls on top of the peers' own, that took 10.3 s, so it acts once the panel has answered. `TestANodeThatKnowsNoHolderIsBehindIfItsPeersTrail` failed before.
+
+The cost is a panel of Digests each second while a peer says that it shares a lag, and a status that names no producer. If half of its peers do not trail and it knows no holder, all that a node hears is what it would hear beside a minority, so that case stays.

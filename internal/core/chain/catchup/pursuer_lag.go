@@ -16,6 +16,8 @@ type Lag struct {
 	// Greedy says that the producer is over its limits. Peers refuse such blocks at different moments, and
 	// some are always ahead, so one key could otherwise make every node unready.
 	Greedy bool
+	// Shared says that the node knows of the lag only from peers that share it, and so knows no producer.
+	Shared bool
 }
 
 const (
@@ -79,12 +81,13 @@ func (pu *Pursuer) rulesOutSiblings(l *log.Log, h *wire.Head) bool {
 }
 
 // Lags returns the lags among some of the rows, by a test of what is overdue. suspected says that at least
-// one of them has long held a block that the node lacks, of a producer that keeps its limits.
+// one of them has long held a block that the node lacks, of a producer that keeps its limits, or shares a lag.
 //
 // Which nodes behind NAT are peers is chance, and they must not hide a majority of the dialable ones.
 // So enough of those will do too, if over a third of all agree.
 //
-// The table is only a sample, and may miss a majority. So one holder will do, if enough of the other peers share the lag.
+// The table is only a sample, and may miss a majority. So one holder will do, if enough of the other peers share the lag,
+// and none is needed if several do that are enough by themselves.
 func (pu *Pursuer) Lags(enough quorum.Share, among func(*peers.Row) bool, overdue func(*log.Log, *peers.Claim) bool) (all []Lag, suspected bool) {
 	return pu.lags(enough, among, func(r *peers.Row) bool { return r.SharesLag && among(r) }, overdue)
 }
@@ -127,11 +130,14 @@ func (pu *Pursuer) lags(enough quorum.Share, among, sharing func(*peers.Row) boo
 		if log.Count(all, func(found Lag) bool { return !found.Greedy }) >= log.MaxNamed {
 			break
 		}
-		tally(Lag{l.Key, pu.limiter.Greedy(l)}, func(some func(*peers.Row) bool) int {
+		tally(Lag{Producer: l.Key, Greedy: pu.limiter.Greedy(l)}, func(some func(*peers.Row) bool) int {
 			return log.Count(pu.heads.Claims(l), func(cl *peers.Claim) bool { return some(cl.Row) && overdue(l, cl) })
 		})
 	}
-	return all, suspected
+	if len(all) == 0 && sharers >= log.Several && enough(sharers, respondents) {
+		all = append(all, Lag{Shared: true})
+	}
+	return all, suspected || sharers > 0
 }
 
 // CurrentLags returns the lags among the peers whose answers stand for what they hold now.

@@ -87,7 +87,7 @@ func (tr *Tracker) narrowlyClear() bool {
 // disabling reports whether some lags keep the node from being ready.
 func (tr *Tracker) disabling(lags []Lag) bool {
 	lags = slices.DeleteFunc(slices.Clone(lags), func(found Lag) bool { return found.Greedy })
-	return len(lags) > 1 || len(lags) == 1 && !tr.oneOfSeveral(lags[0].Producer)
+	return len(lags) > 1 || len(lags) == 1 && (lags[0].Shared || !tr.oneOfSeveral(lags[0].Producer))
 }
 
 // Alarm has a running node ask more peers, once a tick at most. A new suspicion must be settled within LateAfter,
@@ -190,6 +190,12 @@ func (tr *Tracker) reviewSuspicion(answered bool) bool {
 	return tr.suspected != env.Never
 }
 
+// polledEnough reports whether a suspicion has had the answers that settle it. Peers that share a lag have used up
+// the time for their own polls, so a panel of them will do.
+func (tr *Tracker) polledEnough() bool {
+	return tr.node.Now()-tr.suspected >= log.PollTime || tr.heads.KnowsHolders() && slices.Contains(tr.pursuer.CurrentLags(), Lag{Shared: true})
+}
+
 // lapsed reports whether a running node is unready.
 func (tr *Tracker) lapsed() bool { return tr.phase() > log.Ready }
 
@@ -213,7 +219,7 @@ func (tr *Tracker) reviewLapse() {
 		event, tr.trailed = log.FellBehind, now
 	case tr.lapsed() && tr.narrowlyClear(), tr.starves(), tr.disabling(tr.lateHeardLags()), tr.awaitsOverdue():
 		event = log.FellBehind
-	case suspected && now-tr.suspected >= log.PollTime && tr.provenBehind():
+	case suspected && tr.polledEnough() && tr.provenBehind():
 		event = log.FellBehind
 	case !answered && tr.disabling(tr.lagsByAge(log.SettleTime+log.PollTime)): // no poll has ended in time, so the age decides
 		event = log.FellBehind

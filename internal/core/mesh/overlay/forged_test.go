@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -40,5 +41,20 @@ func TestADialBackThroughAChallengesMappingIsFromNoStranger(t *testing.T) {
 	n.run(2 * time.Second)
 	if forgeDialBack(liar, second, home, flagVouched); home.reach.proof.lateStranger {
 		t.Error("the home takes it for proof")
+	}
+}
+
+// The liar's other port has a mapping in the home's NAT, of which the home's new run knows nothing.
+func TestADialBackThroughTheLastRunsMappingIsNoProof(t *testing.T) {
+	knownbug.Expect(t, "counts itself")
+	n, liar, home := publicPair(t)
+	other := netip.AddrPortFrom(liar.addr.Addr(), asidePort)
+	n.lastSent[[2]netip.AddrPort{home.addr, other}] = n.Clock.Now()
+	remembered := home.Remember()
+	home.Crash()
+	home.start(remembered...)
+	n.run(5 * time.Second)
+	if forgeDialBack(liar, other, home, flagAside); home.Proven() {
+		t.Error("the home counts itself as reachable")
 	}
 }

@@ -846,6 +846,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 - [A dead signer showed nowhere](dead-signer-shows-nowhere.md)
 - [The Kubernetes manifest confirmed nothing](manifest-confirms-nothing.md)
+- [After a pause of the node, a sound upload was called invalid](paused-node-calls-an-upload-invalid.md)
 - [Readers that had vanished kept their places](vanished-readers-keep-their-places.md)
 - [`publish --producer` with a key of zeros signed with the node's own](zero-producer-signs-with-the-nodes-key.md)
 - [Large answers took memory without a bound](answers-memory.md)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -90,6 +91,8 @@ func bodyError(err error, what string) error {
 	switch {
 	case errors.Is(err, errNoRoom) || errors.Is(err, larkcast.ErrClosed) || errors.Is(err, larkcast.ErrTooLarge):
 		return err
+	case errors.Is(err, os.ErrDeadlineExceeded): // which a pause of the node causes too
+		return &Problem{Code: "busy", Message: fmt.Sprintf("none of the %s was read for %v: send it again", what, StallLimit)}
 	case err != nil:
 		return invalid("the %s was cut short: %v", what, err)
 	}

@@ -85,6 +85,16 @@ func TestStalledUploadsTakeBoundedMemoryAndShutNobodyOut(t *testing.T) {
 	})
 }
 
+// The time also runs out if it is the node that was paused, and a client does not repeat what is called invalid.
+func TestAnUploadThatTimesOutMayBeRepeated(t *testing.T) {
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		for _, head := range []string{post(10), strings.Replace(post(10), "/v1/blocks", "/v1/blocks?stream=true", 1)} {
+			answerOn(t, begin(head+"half"), http.StatusTooManyRequests)
+		}
+	})
+}
+
 func TestAnUploadWithNoRoomIsRefusedBeforeItsBody(t *testing.T) {
 	nodetest.Virtual(t, func(t *testing.T) {
 		_, begin := limited(t)

@@ -3,6 +3,7 @@ package larkcast_test
 import (
 	"bytes"
 	"crypto"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -233,5 +235,70 @@ func TestMaxBlockBytesLimitsOnlyWhatANodeSigns(t *testing.T) {
 		must(t, err)
 		refused(2, 1001, 1000)
 		producer.MustPublish(body[:1000])
+	})
+}
+
+func TestRetry_FindsTheVersionOfALostFirstHeader(t *testing.T) {
+	t.Parallel()
+	for want, versions := range map[string][2]block.Version{"232": {block.V2, block.V3}, "323": {block.V3, block.V2}} {
+		nodetest.Virtual(t, func(t *testing.T) {
+			s := newSwitching(t, versions[0])
+			s.publish(1)
+			s.reload(versions[1], s.producer)
+			s.signer.lose.Store(true)
+			_, err := s.producer.PublishDraft(nodetest.Context(t), shared(2, "block 2"))
+			wantError(t, err, larkcast.ErrSigner)
+			s.reload(versions[0], s.producer)
+			s.publish(2)
+			s.publish(3)
+			s.wantSigned(want)
+		})
+	}
+}
+
+// exactSigner signs one header for each number, byte for byte, and no parity. It loses its answers while lose is set.
+type exactSigner struct {
+	ed25519.PrivateKey
+	lose   atomic.Bool
+	signed sync.Map
+}
+
+func (s *exactSigner) Sign(random io.Reader, message []byte, opts crypto.SignerOpts) ([]byte, error) {
+	if h, err := block.ParseSigned(message); err == nil {
+		if first, _ := s.signed.LoadOrStore(h.Seq, string(message)); first != string(message) || s.lose.Load() {
+			return nil, errors.New("refused")
+		}
+	} else if bytes.HasPrefix(message, []byte("larkcast parity")) {
+		return nil, errors.New("an unknown message")
+	}
+	return s.PrivateKey.Sign(random, message, opts)
+}
+
+func TestRetry_AsksWithEitherParityRoot(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		signer := &exactSigner{PrivateKey: sharedPrivate}
+		net := nodetest.New(t, 3)
+		producer := net.Members[2]
+		producer.Config.Signers, producer.Config.SignHints = []crypto.Signer{signer}, true
+		net.Network.Producers, net.Network.HeaderVersion = append(net.Network.Producers, sharedKey), block.V3
+		net.Write()
+		net.StartAll()
+		for i, firstHasSpans := range []bool{true, false} { // the header of a block with spans has the root
+			d := larkcast.Draft{Producer: sharedKey, Seq: uint64(i + 1), Body: nodetest.Random(1 << 20)}
+			try := func(spans bool) error {
+				if d.Known = nil; spans {
+					d.Known = []larkcast.Span{{Length: 1000}}
+				}
+				_, err := producer.PublishDraft(nodetest.Context(t), d)
+				return err
+			}
+			signer.lose.Store(true)
+			wantError(t, try(firstHasSpans), larkcast.ErrSigner)
+			signer.lose.Store(false)
+			must(t, try(!firstHasSpans))
+			must(t, producer.Close()) // it forgets that parity was refused
+			must(t, producer.Start().WaitReady(nodetest.Context(t)))
+		}
 	})
 }

@@ -18,6 +18,9 @@ import (
 // ErrFailed is the cause of every error from Sign.
 var ErrFailed = errors.New("the signer failed")
 
+// ErrSigned is what a guard's refusal matches: it has signed another header with that number, or a higher one.
+var ErrSigned = errors.New("the key's guard has signed that number already")
+
 // Signer is one Ed25519 key.
 type Signer struct {
 	Key ident.Key

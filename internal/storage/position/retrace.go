@@ -49,31 +49,40 @@ func extend(all []signing, h *block.Header) []signing {
 }
 
 // retrace marks the blocks of a branch as taken whose bodies give its names, from above one anchor up to a block that the node
-// lacks. It returns the number of the highest such name, or zero.
-func (v *view) retrace(b *branch, below anchor, lacking name) (agreed uint64) {
+// lacks. It returns the number of the highest such name, or zero, and whether the bodies above are known not to give the next.
+func (v *view) retrace(b *branch, below anchor, lacking name) (agreed uint64, misfit bool) {
 	held := v.between(below.seq+1, lacking.seq)
 	hasV3 := v.salt != 0 || v.history.Salt() != 0 || slices.ContainsFunc(held, func(b verdict) bool { return b.Version == block.V3 })
 	if !hasV3 || !slices.ContainsFunc(held, func(b verdict) bool { return !b.taken }) {
-		return 0
+		return 0, false
 	}
 	first, parent := held[0].Seq, held[0].ParentLineage()
 	if before := v.find(first-1, func(before *verdict) bool { return before.Lineage.Agrees(parent) }); before != nil {
 		parent = before.Lineage
 	}
 	names := slices.DeleteFunc(slices.Clone(b.anchors), func(a anchor) bool { return a.seq < first || a.seq >= lacking.seq })
-	proven, agreed := v.fitting(first, parent, append(names, lacking.anchor))
+	proven, agreed, misfit := v.fitting(first, parent, append(names, lacking.anchor))
 	for i := range v.between(first, first+uint64(len(proven))-1) {
 		if h := &held[i]; h.Hash == proven[h.Seq-first].Hash && (h.Seq >= b.first || !v.contested(h.Seq)) {
 			h.taken = true
 		}
 	}
 	b.rename(proven, v.salt)
-	return agreed
+	return agreed, misfit
+}
+
+// resignedBelow reports whether the held bodies show that only the versions of a branch's headers differ, up to the number
+// partedTo of a header that contradicts it. lowest is the lowest number at which a name is contradicted.
+// Once one lineage differs so, all later ones do. Above a hole, only another body then shows a fork.
+func (v *view) resignedBelow(b *branch, below anchor, lacking name, lowest, partedTo uint64) bool {
+	agreed, misfit := v.retrace(b, below, lacking)
+	_, otherBody := v.check(name{anchor{seq: lacking.seq}, lacking.hash})
+	return agreed == partedTo-1 || agreed >= lowest && !misfit && !otherBody
 }
 
 // fitting returns the blocks from first on that some names prove, and the number of the last name that fits. Among many signings
 // one may fit 4 bytes by chance, so such a name proves nothing until the next fits too, unless it follows the last at once.
-func (v *view) fitting(first uint64, parent block.LongLineage, names []anchor) (proven []Block, agreed uint64) {
+func (v *view) fitting(first uint64, parent block.LongLineage, names []anchor) (proven []Block, agreed uint64, misfit bool) {
 	var blocks []Block
 	for _, a := range names {
 		if !a.ref.known() {
@@ -90,13 +99,13 @@ func (v *view) fitting(first uint64, parent block.LongLineage, names []anchor) (
 		}
 		fit := slices.IndexFunc(all, func(s signing) bool { return a.ref.fits(s.lineage) })
 		if fit < 0 {
-			break
+			return proven, agreed, true
 		}
 		if parent, agreed, proven = all[fit].lineage, a.seq, blocks[:passed]; len(run) == 1 || a.ref.high != 0 {
 			proven = blocks
 		}
 	}
-	return proven, agreed
+	return proven, agreed, false
 }
 
 // appendRun appends a block of each number from first to last. It returns nil unless each has one body, which names the one before.

@@ -349,8 +349,9 @@ func (v *view) infer(at name) *block.Header {
 func (v *view) bridge(b *branch, lacking name) anchor {
 	var partedTo uint64  // the highest number that such a header can have
 	var unchecked uint64 // the highest anchor below all such headers
+	var lowest uint64    // the lowest number whose name is contradicted
 	if _, contradicted := v.check(lacking); contradicted {
-		partedTo = lacking.seq + 1
+		partedTo, lowest = lacking.seq+1, lacking.seq
 	}
 	next := anchor{seq: b.bottom() - 1}
 	for _, a := range slices.Backward(b.anchors) {
@@ -362,12 +363,12 @@ func (v *view) bridge(b *branch, lacking name) anchor {
 			break
 		}
 		if _, contradicted := v.check(name{anchor: a}); contradicted {
-			partedTo, unchecked = max(partedTo, a.seq+1), 0
+			partedTo, unchecked, lowest = max(partedTo, a.seq+1), 0, a.seq
 		} else {
 			unchecked = max(unchecked, a.seq)
 		}
 	}
-	if partedTo > 1 && v.retrace(b, next, lacking) == partedTo-1 {
+	if partedTo > 1 && v.resignedBelow(b, next, lacking, lowest, partedTo) {
 		partedTo = 0
 	}
 	last := lacking.seq

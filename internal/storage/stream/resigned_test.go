@@ -127,9 +127,36 @@ func TestAForkThatOnlyASaltedNameCouldShowComesWithItsHeaders(t *testing.T) {
 
 func TestAHoleAmongBytesThatAreSignedAgainInAnotherHeaderVersionIsNoFork(t *testing.T) {
 	knownbug.Expect(t, "holes make blocks come again")
+	wantNoRepeatsAboveHoles(t, 9, 15)
+}
+
+// The reader has an anchor at 16, which shows the node that only the versions differ.
+func TestResigned_HoleAboveARetracedAnchorIsNoFork(t *testing.T) {
+	t.Parallel()
+	wantNoRepeatsAboveHoles(t, 16, 30)
+}
+
+func TestResigned_OtherBytesAboveAHoleCome(t *testing.T) {
+	t.Parallel()
+	const taken, held = 32, 17
+	for odd := uint64(held + 1); odd <= taken; odd++ {
+		r := readerOf(t, nil)
+		r.drain(stream.Follow(saltingStore(t, true, switching(taken, 0)), nil))
+		again := switching(taken+1, odd, 9)
+		s := saltingStore(t, true, append(again[:held:held], again[held+1:]...))
+		r.resume(s)
+		st.Save(t, s, 0, again[held])
+		if r.resume(s); !r.got[st.After(again[odd-1])] {
+			t.Errorf("the other block %d never comes", odd)
+		}
+	}
+}
+
+// wantNoRepeatsAboveHoles has blocks 9 to 32 signed again. A node holds them up to a number from first to last, and one beyond a hole.
+func wantNoRepeatsAboveHoles(t *testing.T, first, last uint64) {
 	const taken, lostFrom = 32, 9
 	needless := 0
-	for held := uint64(lostFrom); held < taken-1; held++ {
+	for held := first; held <= last; held++ {
 		for beyond := held + 2; beyond <= taken+1; beyond++ {
 			r := readerOf(t, nil)
 			r.drain(stream.Follow(saltingStore(t, true, switching(taken, 0)), nil))

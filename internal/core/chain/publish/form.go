@@ -1,12 +1,14 @@
 package publish
 
 import (
+	"errors"
 	"math"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/signer"
 )
 
 // form is what can differ between two headers that give one body and label the same place.
@@ -15,6 +17,8 @@ type form struct {
 	parent   block.LongLineage
 	replaces bool
 	revision uint32
+	// otherRoot says that the header has the parity's root if the draft would leave that out, and the reverse.
+	otherRoot bool
 }
 
 // formIn returns the form of an original with as much of its parent's lineage as a version has room for.
@@ -31,8 +35,12 @@ func formIn(version block.Version, parent block.LongLineage) form {
 // the network file changed. A lost block's own bytes are no replacement, unless the signer will sign them as nothing else.
 func (ks *Keys) formsOf(p *publisher, l *log.Log, d *draft, seq uint64, prev ident.Hash, parent block.LongLineage) (forms []form) {
 	versions := []block.Version{ks.node.Network.HeaderVersion, block.V2}
-	if latest := ks.logs.Latest(l); latest != nil { // V3 is never tried on a guess: some nodes might not read it
+	if latest := ks.logs.Latest(l); latest != nil {
 		versions[1] = latest.Version
+	}
+	// Any other version is no guess only if the number is known to be signed. A signer that has merely failed would sign it.
+	if slices.ContainsFunc(d.refusals, func(err error) bool { return errors.Is(err, signer.ErrSigned) }) {
+		versions = append(versions, block.V2, block.V3)
 	}
 	forms = ks.formsBefore(p, l, d, seq, prev, parent)
 	for _, version := range versions {
@@ -41,14 +49,32 @@ func (ks *Keys) formsOf(p *publisher, l *log.Log, d *draft, seq uint64, prev ide
 		}
 	}
 	restores := len(ks.node.Store.Headers(l.Key, seq)) == 0 && ks.logs.NamedNext(l, seq, d.hash)
-	if !d.Replace {
-		return forms
+	if d.Replace && !restores {
+		return []form{ks.replacing(forms[0], ks.knownAt(p, l, seq))}
 	}
-	replacement := ks.replacing(forms[0], ks.knownAt(p, l, seq))
-	if restores {
-		return append(forms, replacement)
+	if ks.mayLeaveParityOut(d) {
+		forms = withBothRoots(forms)
 	}
-	return []form{replacement}
+	if d.Replace {
+		return append(forms, ks.replacing(forms[0], ks.knownAt(p, l, seq)))
+	}
+	return forms
+}
+
+// withBothRoots follows each form of V3 with that of the other parity root. What decides between them does not outlast a restart.
+func withBothRoots(forms []form) (both []form) {
+	for _, f := range forms {
+		if both = append(both, f); f.version == block.V3 {
+			f.otherRoot = true
+			both = append(both, f)
+		}
+	}
+	return both
+}
+
+// leavesParityOut reports whether a draft's header of this form has no root of the parity.
+func (f form) leavesParityOut(d *draft) bool {
+	return f.version == block.V3 && d.prefersApart != f.otherRoot
 }
 
 // formsBefore returns those in which a draft's body may have had its place already, going by the headers of that number and the

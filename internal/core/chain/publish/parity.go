@@ -26,8 +26,12 @@ type parityCall struct {
 // signsParityApart reports whether a draft's header is to leave the parity out. A block with a list pushes that first.
 func (ks *Keys) signsParityApart(p *publisher, d *draft) bool {
 	willing := !p.NoHints && len(p.parityCalls) <= 1 && ks.node.Now() >= p.parityAgain
-	return willing && ks.node.Network.HeaderVersion == block.V3 && len(d.Body) >= leastApart && d.beta > 1 &&
-		!d.needsParity && len(d.Known)+len(d.hints) == 0 && ks.node.Bulk.TakesParityLater()
+	return willing && ks.node.Network.HeaderVersion == block.V3 && len(d.Known)+len(d.hints) == 0 && ks.mayLeaveParityOut(d)
+}
+
+// mayLeaveParityOut reports whether any try of a draft could have had such a header.
+func (ks *Keys) mayLeaveParityOut(d *draft) bool {
+	return len(d.Body) >= leastApart && d.beta > 1 && ks.node.Bulk.TakesParityLater()
 }
 
 // SignParity is that of bulk.Owner.

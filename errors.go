@@ -59,7 +59,7 @@ var (
 	// ErrAmbiguous means that a publish without a number may be a retry or a new block. See [AmbiguousError].
 	ErrAmbiguous = errors.New("a retry cannot be told from a new block")
 	// ErrSigned means that a [Guard] has signed the number for a block that this node lacks. See [SignedError].
-	ErrSigned = signer.ErrSigned
+	ErrSigned = errors.New("the key's guard has signed that number already")
 	// ErrLost means that an earlier block of the key is on no node that answers. It has to come back or be replaced. See [LostError].
 	ErrLost = errors.New("an earlier block is lost")
 	// ErrNotFound means that a block is not here yet, as far as a ready node knows, or that there is no such consumer.
@@ -146,8 +146,8 @@ func (e *SignedError) Error() string {
 	return fmt.Sprintf("the guard of %s refuses block %d, since it has signed up to block %d", e.Producer, e.Seq, e.Highest)
 }
 
-// Unwrap returns [ErrSigned].
-func (e *SignedError) Unwrap() error { return ErrSigned }
+// Is tells a node that the signer has refused, and has not failed.
+func (e *SignedError) Is(target error) bool { return target == signer.ErrRefused }
 
 // UnknownOutcomeError is the cause of [ErrUnknownOutcome] for a publish. The block has not left the node, but
 // may do so after a restart. Once the disk works, a publish with its Seq tells: the same bytes succeed

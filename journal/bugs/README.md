@@ -5,6 +5,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Publishing, confirming and forks
 
+- [A retry asked its signer for another header, and the key stopped](retry-asks-for-another-header.md)
 - [Answers of `pending` froze the node](pending-answers-freeze-the-node.md)
 - [A validator was ready, had no note, and refused every publish](held-key-has-no-note.md)
 - [A standby never reported a lost block that it had passed](cold-standby-misses-a-passed-lost-block.md)
@@ -176,6 +177,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Readers, positions and consumers
 
+- [A hole among blocks that were signed again looked like a fork](hole-among-resigned-blocks.md)
 - [An expired block that a node cannot take holds up streams from later positions](abandoned-stream-holds-the-search.md)
 - [A full node stayed full though its consumer had acknowledged all that it could](acked-all-still-full.md)
 - [After every disk is lost, the node's places leave out a producer that has yet to publish](all-lost-checkpoint-forgotten.md)

@@ -28,6 +28,9 @@ func DrawCombined(seed uint64) (*Trial, error) {
 	s.Nodes, s.Blocks.Producers, s.Drain.Duration = 6+d.IntN(7), 1+d.IntN(3), calm
 	s.Duration.Duration = storm + calm
 	s.Blocks.Size = []scenario.Sizes{{Min: 300_000, Max: 2_000_000}, {Min: 5_000_000, Max: 7_000_000}}[d.IntN(2)]
+	if s.Blocks.Size.Min > 2_000_000 {
+		s.HeaderVersion = 3
+	}
 	var err error
 	if d.Plan, err = plan.New(s); err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 // Two nodes of three are most of the network, so the producer is not cut off. Its one peer's downlink is still not its own uplink.
 func TestAProducerWhoseOnlyPeerIsSlowIsNotThrottled(t *testing.T) {
 	t.Parallel()
-	l := newLoad(t, "surge", "nodes=3", "blocks.producers=1", "blocks.interval=500ms", "blocks.surge_for=0s", "drain=1s")
+	l := newLoad(t, "surge", "nodes=3", "blocks.producers=1", "blocks.interval=500ms", "blocks.surge_for=0s", "drain=1s", "header_version=2")
 	producer := l.calls[0].Producer
 	slow, away := (producer+1)%3, (producer+2)%3
 	l.Plan.Faults = []plan.Fault{

@@ -65,7 +65,7 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 	cases := map[string]pair{
 		"seed": edit("seed = 1", "seed = 2"), "nodes": edit("nodes = 10", "nodes = 11"), "beta": edit("beta = 3", "beta = 1"),
 		"warmup": edit(`"1s"`, `"2s"`), "duration": edit(`"4s"`, `"5s"`), "drain": edit(`"2s"`, `"3s"`),
-		"header_version": edit("beta = 3", "beta = 3\nheader_version = 3"),
+		"header_version": edit("beta = 3", "beta = 3\nheader_version = 2"),
 		"trusted":        edit("beta = 3", "beta = 3\ntrusted = 3"),
 
 		"blocks.size":          edit("100000", "[1, 100000]"),

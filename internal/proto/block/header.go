@@ -24,13 +24,13 @@ const MaxLabel = 64
 type Version uint8
 
 const (
-	// V2 is what nodes sign unless the network file says otherwise.
+	// V2 is what nodes sign if the network file says so.
 	V2 Version = iota
 	// V1 headers are in the stores of format 1. They have no label, and one tree over all shreds.
 	V1
 	// Hint is no block's version, but that of a part of one which is still being built.
 	Hint
-	// V3 is V2 with ParentTail and Revision. Its Root.Parity may be zero, and is then signed apart.
+	// V3 is the default. It is V2 with ParentTail and Revision. Its Root.Parity may be zero, and is then signed apart.
 	V3
 )
 

@@ -151,16 +151,20 @@ func TestARetiredKeyTakesNoLongerForThoseBeforeIt(t *testing.T) {
 	}
 }
 
-// Earlier releases refuse a file with either key.
-func TestWideBlocksAreWrittenOnlyIfTheyAreTurnedOn(t *testing.T) {
+func TestFile_HeaderVersionIs3UnlessPinned(t *testing.T) {
 	plain := New("test", DefaultBeta, []ident.Key{ident.KeyOf(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))}, nil)
 	text, err := plain.Text()
 	if err != nil || bytes.Contains(text, []byte("header_version")) || bytes.Contains(text, []byte("max_block_bytes")) {
 		t.Fatalf("the default file is %s, %v", text, err)
 	}
-	n, err := Parse(append([]byte("header_version = 3\nmax_block_bytes = 33554432\n"), text...))
-	if err != nil || n.HeaderVersion != block.V3 || n.MaxBlockBytes != block.MaxSize {
-		t.Fatalf("it reads as %+v, %v", n, err)
+	for line, want := range map[string]block.Version{"": block.V3, "header_version = 3": block.V3, "header_version = 2": block.V2} {
+		n, err := Parse(append([]byte(line+"\nmax_block_bytes = 33554432\n"), text...))
+		if err != nil || n.HeaderVersion != want || n.MaxBlockBytes != block.MaxSize {
+			t.Fatalf("%q reads as %+v, %v", line, n, err)
+		}
+		if written, err := n.Text(); err != nil || bytes.Contains(written, []byte("header_version = 2")) != (want == block.V2) {
+			t.Errorf("%q is written as %s, %v", line, written, err)
+		}
 	}
 	for _, line := range []string{"header_version = 1", "header_version = 4", "max_vote_bytes = 0", "max_vote_bytes = 32769", "max_block_bytes = 0", "max_block_bytes = 33554433"} {
 		key, _, _ := strings.Cut(line, " ")

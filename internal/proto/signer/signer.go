@@ -18,8 +18,8 @@ import (
 // ErrFailed is the cause of every error from Sign.
 var ErrFailed = errors.New("the signer failed")
 
-// ErrSigned is what a guard's refusal matches: it has signed another header with that number, or a higher one.
-var ErrSigned = errors.New("the key's guard has signed that number already")
+// ErrRefused is what the error of a signer matches that works, and will not sign a message.
+var ErrRefused = errors.New("the signer refuses")
 
 // Signer is one Ed25519 key.
 type Signer struct {

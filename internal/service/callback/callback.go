@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	keysigner "github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
 
@@ -73,7 +74,9 @@ func call[T any](ctx context.Context, a *Application, path string, request any, 
 	if err == nil {
 		answer, err = parse(text)
 	}
-	if err != nil {
+	if status, ok := errors.AsType[*statusError](err); ok {
+		return answer, fmt.Errorf("POST %s at %s: %w", path, a.address, status)
+	} else if err != nil {
 		return answer, fmt.Errorf("POST %s at %s: %.300s", path, a.address, err.Error()) // it may quote the answer
 	}
 	return answer, nil
@@ -97,6 +100,20 @@ func (a *Application) send(ctx context.Context, path string, header http.Header,
 	return over(a.fresh)
 }
 
+// statusError is an answer other than 200.
+type statusError struct {
+	status int
+	text   []byte
+}
+
+func (e *statusError) Error() string { return fmt.Sprintf("it answered %d: %.200q", e.status, e.text) }
+
+// Is takes a status from 400 to 499 for a refusal, unless it asks for another try.
+func (e *statusError) Is(target error) bool {
+	passing := e.status == http.StatusRequestTimeout || e.status == http.StatusTooManyRequests
+	return target == keysigner.ErrRefused && e.status/100 == 4 && !passing
+}
+
 func (a *Application) post(ctx context.Context, path string, content any) ([]byte, error) {
 	body, err := json.Marshal(content)
 	if err != nil {
@@ -115,7 +132,7 @@ func (a *Application) post(ctx context.Context, path string, content any) ([]byt
 	case err != nil:
 		return nil, err
 	case answer.StatusCode != http.StatusOK:
-		return nil, fmt.Errorf("it answered %d: %.200q", answer.StatusCode, text)
+		return nil, &statusError{answer.StatusCode, text}
 	case len(text) > maxAnswer:
 		return nil, fmt.Errorf("its answer has over %d bytes", maxAnswer)
 	}

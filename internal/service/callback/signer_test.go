@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/listing"
+	keysigner "github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -39,4 +41,13 @@ func TestARefusedHeadStartFailsNoHeaderOrVote(t *testing.T) {
 		})
 	}
 	callers.Wait()
+}
+
+func TestSigner_TellsARefusalFromAFailure(t *testing.T) {
+	for status, refusal := range map[int]bool{403: true, 409: true, 429: false, 500: false} {
+		_, err := serving(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }).Signer(larkcast.Key{1}).Sign(nil, []byte("larkcast block"), nil)
+		if err == nil || errors.Is(err, keysigner.ErrRefused) != refusal {
+			t.Errorf("the status %d gives %v", status, err)
+		}
+	}
 }

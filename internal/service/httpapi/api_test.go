@@ -184,7 +184,7 @@ func TestEveryOperationOfTheFileWorksAsDescribed(t *testing.T) {
 		next := c.stream("/v1/events/blocks")
 		origin := next("start")["cursor"].(string)
 		first := next("block")
-		equal(t, len(first["lineage"].(string)), 25)
+		equal(t, len(first["lineage"].(string)), 36)
 		delete(first, "lineage")
 		equal(t, first, object{"producer": key, "seq": 1, "hash": hash, "size": 3, "cursor": checkpoint})
 		equal(t, c.stream("/v1/events/blocks?after=" + checkpoint)("block")["label"], "height 2")

@@ -38,8 +38,8 @@ func (ks *Keys) formsOf(p *publisher, l *log.Log, d *draft, seq uint64, prev ide
 	if latest := ks.logs.Latest(l); latest != nil {
 		versions[1] = latest.Version
 	}
-	// Any other version is no guess only if the number is known to be signed. A signer that has merely failed would sign it.
-	if slices.ContainsFunc(d.refusals, func(err error) bool { return errors.Is(err, signer.ErrSigned) }) {
+	// The other version is tried only after a refusal. A signer that has merely failed might sign it, against the network file.
+	if slices.ContainsFunc(d.refusals, func(err error) bool { return errors.Is(err, signer.ErrRefused) }) {
 		versions = append(versions, block.V2, block.V3)
 	}
 	forms = ks.formsBefore(p, l, d, seq, prev, parent)

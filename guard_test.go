@@ -559,3 +559,23 @@ func TestGuard_FullDiskUsesNoNumber(t *testing.T) {
 		mustPublish(t, m, shared(1, "small"))
 	})
 }
+
+// It counts allocations, so it runs alone.
+func TestGuard_CostIgnoresOtherRecords(t *testing.T) {
+	knownbug.Expect(t, "beside other files")
+	guard, path := newGuard(t, sharedPrivate)
+	var h block.Header
+	cost := func() float64 {
+		return testing.AllocsPerRun(2, func() {
+			h.Seq++
+			must(t, signHeader(guard, "a", h))
+		})
+	}
+	alone := cost()
+	for i := range 1000 {
+		must(t, os.WriteFile(fmt.Sprint(path, i), nil, 0o600))
+	}
+	if crowded := cost(); crowded > 2*alone {
+		t.Errorf("a signature takes %v allocations, and %v beside other files", alone, crowded)
+	}
+}

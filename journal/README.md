@@ -98,6 +98,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [claims](claims.md) | what a position counts as taken after a gap, and if an earlier release gave it |
 | [old-positions](old-positions.md) | repeating the blocks below an old position only after a fork |
 | [header-version-3](header-version-3.md) | the new header, why a longer lineage alone ends no lookalike, salted positions, and the switch on real nodes |
+| [three-leads-on-confirming](three-leads-on-confirming.md) | a holder that dies at once, receipts without a replaced predecessor, and a lost block beside a hole |
 | [header-version-3-by-default](header-version-3-by-default.md) | why it became the default, the faults of switching, and an upgrade and the way back on real nodes |
 | [trusted-nodes](trusted-nodes.md) | sessions that strangers cannot displace, answers that a sentry cannot invent, and confirmations by them |
 | [outlines](outlines.md) | judging a position without walking the history |

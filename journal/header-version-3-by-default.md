@@ -25,7 +25,9 @@ Six nodes of `dfdd41a6` ran with two keys behind outside signers that sign one e
 
 The network was pinned, upgraded node by node, unpinned, pinned again and taken back with its folders in place. Then it was upgraded and taken back once more with no pin. Each producer was stopped by SIGKILL while its signer answered, at each of its restarts.
 
-In each of three runs no key stopped. Every node replayed each confirmed block once, and the moving reader had no other event.
+In all four runs no key stopped up to the last step. In three the last step passed too: every node replayed each confirmed block once, and the reader had no other event.
+In the fourth, the key with `sign_hints` stopped with `signer_failed` after it was killed in a signature of version 3, and came back on `dfdd41a6` with no pin. That release [asks with one parity root only](bugs/retry-asks-for-another-header.md), which fits, though the run was not traced.
+So the way back begins with the pin too.
 
 ## Cost
 

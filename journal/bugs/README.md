@@ -5,6 +5,8 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Publishing, confirming and forks
 
+- [Each guarded signature lists the whole folder of guards](guard-lists-its-folder.md)
+- [One contact's invented receipts counted once another had relayed any](second-relay-lends-a-liar-credit.md)
 - [A retry asked its signer for another header, and the key stopped](retry-asks-for-another-header.md)
 - [Answers of `pending` froze the node](pending-answers-freeze-the-node.md)
 - [A validator was ready, had no note, and refused every publish](held-key-has-no-note.md)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/chain/publish"
+	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -143,5 +144,37 @@ func TestStatus_CostIgnoresPendingBlocks(t *testing.T) {
 	}
 	if few, many := cost(3), cost(100); many > 2*few {
 		t.Errorf("a status takes %v allocations with 3 pending blocks, and %v with 103", few, many)
+	}
+}
+
+// The only holder of block 2 gets one Heads through to the node that signs, and nothing else.
+func TestLostDisk_OneAnswerProvesTheTop(t *testing.T) {
+	t.Parallel()
+	for _, signs := range []int{0, 4} { // with its own key, and as a standby
+		w := newWorld(t, 5, 1)
+		w.network.Confirmations = 1
+		primary, holder, n := w.nodes[0], w.nodes[1], w.nodes[signs]
+		w.spread(primary.publish(100))
+		w.isolate(0, 1)
+		primary.publish(100)
+		primary.kill()
+		holder.alter = func(wire.Message) wire.Message { return nil }
+		w.run(time.Second)
+		w.isolate()
+		answered := false
+		holder.alter = func(m wire.Message) wire.Message {
+			if heads, ok := m.(*wire.Heads); ok && !answered && len(heads.Tops) > 0 {
+				answered = true
+				return m
+			}
+			return nil
+		}
+		n.signers = []signer.Signer{signer.Of(primary.private)}
+		n.restart(memfs.New())
+		w.ready(n)
+		p := n.submit(chain.Request{Producer: primary.key, Body: w.body(100)})
+		if w.run(20 * time.Second); !answered || p.Header != nil && p.Header.Seq <= 2 {
+			t.Errorf("node %d: answered %v, and the publish gave %+v", signs, answered, p)
+		}
 	}
 }

@@ -1,11 +1,13 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/publish"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -146,7 +148,7 @@ func TestABootstrapNodesWordCountsOnceAnotherContactHasTheBlock(t *testing.T) {
 	for _, dies := range []bool{false, true} {
 		w, producer, contact := behindOneContact(t, 1)
 		second, apart := w.nodes[2], w.parted
-		producer.strangers, second.alter = 2, fetchNothing
+		producer.strangers, second.alter, contact.alter = 2, fetchNothing, dropSignatures
 		w.parted = func(a, b int) bool {
 			if a == second.index || b == second.index {
 				return min(a, b) != producer.index
@@ -205,6 +207,16 @@ func TestTwoSentriesThatAreCutOffAreTwoReplicas(t *testing.T) {
 	w.isolate()
 	w.redial()
 	w.confirm(p)
+}
+
+// dropSignatures is an alter with which a node relays receipts as dfdd41a6 does, without their signatures.
+func dropSignatures(m wire.Message) wire.Message {
+	if receipt, ok := m.(*wire.Receipt); ok {
+		unsigned := *receipt
+		unsigned.Sig = block.Signature{}
+		return &unsigned
+	}
+	return m
 }
 
 // fetchNothing is an alter with which a node gets no block.
@@ -354,5 +366,68 @@ func TestALateRelayedReceiptDoesNotCountAMachineTwice(t *testing.T) {
 	}
 	if p.Confirmed || !wiped.holds(p.Header) {
 		t.Errorf("with two copies the block is confirmed: %v", p.Confirmed)
+	}
+}
+
+// The honest contact has the block, and relays the liar's own receipt.
+func TestReceipts_SecondRelayLendsALiarNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 1)
+	producer, liar := w.nodes[0], w.nodes[2]
+	w.network.Confirmations, producer.nat = 3, true
+	liar.alter = func(m wire.Message) wire.Message {
+		if receipt, ok := m.(*wire.Receipt); ok && receipt.Replica != liar.key {
+			return &wire.Receipt{Block: receipt.Block, Replica: ident.Key{1}, Sample: receipt.Sample, Base: receipt.Base}
+		}
+		return m
+	}
+	p := producer.answer(w.body(100), 0)
+	if w.run(15 * time.Second); p.Confirmed || !producer.Status().Uncorroborated {
+		t.Errorf("with two copies of three, the block is confirmed: %v", p.Confirmed)
+	}
+}
+
+func TestReceipts_KnownKeysCountThroughOneRelay(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name                         string
+		listed, met, forged, confirm bool
+	}{
+		{name: "strangers"},
+		{name: "voters", listed: true, confirm: true},
+		{name: "earlier contacts", met: true, confirm: true},
+		{name: "the relay changes what they say", listed: true, met: true, forged: true},
+	} {
+		w := idleWorld(t, 5, 1)
+		producer, relay := w.nodes[0], w.nodes[1]
+		if c.listed {
+			w.network.Voters = slices.SortedFunc(slices.Values([]ident.Key{w.nodes[2].key, w.nodes[3].key}), ident.Key.Compare)
+		}
+		w.seed = w.nodes[2]
+		for _, n := range w.nodes {
+			n.nat = !c.met && n.index > 2 || n == producer
+			n.start()
+		}
+		w.ready(w.nodes...)
+		w.run(time.Second)
+		if !c.met {
+			if err := producer.Store.SetPeers(nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		producer.strangers = 3
+		w.parted = func(a, b int) bool { return min(a, b) == producer.index && max(a, b) != relay.index }
+		relay.alter = func(m wire.Message) wire.Message {
+			if receipt, ok := m.(*wire.Receipt); ok && c.forged {
+				changed := *receipt
+				changed.Base = 0
+				return &changed
+			}
+			return m
+		}
+		p := producer.answer(w.body(100), 0)
+		if w.run(15 * time.Second); p.Confirmed != c.confirm {
+			t.Errorf("%s: the block is confirmed: %v", c.name, p.Confirmed)
+		}
 	}
 }

@@ -9,6 +9,8 @@
 package publish
 
 import (
+	"crypto/ed25519"
+
 	"github.com/larkcast/larkcast/internal/core/chain/catchup"
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
@@ -61,6 +63,7 @@ type Keys struct {
 // Config is what Keys and Receipts are built on.
 type Config struct {
 	Node    *log.Node
+	Key     ed25519.PrivateKey // the node's own
 	Logs    *log.Set
 	Limiter *log.Limiter
 	Heads   *peers.Table
@@ -78,7 +81,7 @@ func New(c Config) (*Keys, *Receipts) {
 	ks := &Keys{
 		node: node, logs: c.Logs, limiter: c.Limiter, heads: c.Heads, memory: c.Memory,
 		endings: parts.Endings, wants: parts.Wants, saver: parts.Saver, keeper: parts.Keeper, bases: parts.Bases, records: parts.Records, tracker: parts.Tracker,
-		receipts: newReceipts(node, c.Logs, c.Memory, parts.Wants), confirmedEarlier: c.Confirmed,
+		receipts: newReceipts(node, c.Key, c.Logs, c.Memory, parts.Wants), confirmedEarlier: c.Confirmed,
 	}
 	node.Bulk.Window.Opened = ks.opened
 	ks.retry, ks.resume = ks.node.Env.NewTimer(ks.retryConfirms), ks.node.Env.NewTimer(ks.publishNext)

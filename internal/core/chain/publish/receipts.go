@@ -1,6 +1,8 @@
 package publish
 
 import (
+	"crypto/ed25519"
+
 	"github.com/larkcast/larkcast/internal/core/chain/catchup"
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
@@ -19,6 +21,7 @@ import (
 //   - A relay passes each contact's receipt back once for each request.
 type Receipts struct {
 	node   *log.Node
+	key    ed25519.PrivateKey // the node's own
 	logs   *log.Set
 	wants  *catchup.Wants
 	memory *peers.Memory
@@ -31,8 +34,8 @@ type Receipts struct {
 }
 
 // newReceipts returns a Receipts that has been asked for none.
-func newReceipts(node *log.Node, logs *log.Set, memory *peers.Memory, wants *catchup.Wants) *Receipts {
-	rc := &Receipts{node: node, logs: logs, memory: memory, wants: wants}
+func newReceipts(node *log.Node, key ed25519.PrivateKey, logs *log.Set, memory *peers.Memory, wants *catchup.Wants) *Receipts {
+	rc := &Receipts{node: node, key: key, logs: logs, memory: memory, wants: wants}
 	node.Trust.Serve(wire.WordReceipt, rc.onSignedRequest)
 	rc.again = node.Env.NewTimer(rc.volunteerAgain)
 	return rc

@@ -77,7 +77,7 @@ func (rc *Receipts) take(from *peer.Peer, m *wire.Confirm, signed *signedRequest
 // through this node, so they are not asked for one that it does without.
 func (rc *Receipts) relay(a *request, l *log.Log, peers []*peer.Peer) {
 	from, m := a.from, a.confirm
-	onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked, Pending: m.Pending, Earlier: m.Earlier}
+	onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked, Pending: m.Pending, Earlier: m.Earlier, Sign: m.Sign}
 	onward.Replaced = slices.DeleteFunc(slices.Clone(m.Replaced), func(v wire.Version) bool {
 		return v.Seq < rc.neededFrom(l, l.Base, m) || rc.excused(l, v)
 	})

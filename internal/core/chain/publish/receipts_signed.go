@@ -24,6 +24,7 @@ func (rc *Receipts) onSignedRequest(r trust.Request) {
 // give sends the receipt that a request has asked for.
 func (rc *Receipts) give(a request, h *block.Header, m *wire.Receipt) {
 	if a.signed == nil {
+		rc.endorse(a.confirm, m)
 		rc.node.Answer(a.from, m)
 	} else if _, tail := h.LongRef(); tail == a.signed.refTail {
 		a.signed.Reply(wire.Marshal(m))

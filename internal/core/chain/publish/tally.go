@@ -14,12 +14,14 @@ import (
 //
 // Invariant: no peer makes a tally reach more than one replica by itself, unless the operator has named it
 // as a sentry, or as a bootstrap node and the node has known of no other reachable one.
-// A relay can invent the receipts that it passes on, and signatures would not help, since keys are free.
+// A relay can invent the receipts that it passes on, and only the signatures of keys that are not free help against that.
 type tally struct {
 	direct  []holder
 	relayed map[ident.Key][]ident.Key // the replicas that each relay has named
 	places  map[route]wire.Place      // where a relay sees a replica, if it has said
 	signed  []ident.Key               // the trusted nodes whose own signatures have been checked
+	// endorsed has the places of the listed keys and earlier contacts that have signed their relayed receipts.
+	endorsed map[ident.Key]wire.Place
 	// base is the number from which all of them hold the block's predecessors.
 	base uint64
 }
@@ -65,10 +67,18 @@ func (t *tally) addSigned(via *peer.Peer, m *wire.Receipt) {
 	}
 }
 
+func (t *tally) addEndorsed(replica ident.Key, place wire.Place) {
+	if t.endorsed == nil {
+		t.endorsed = map[ident.Key]wire.Place{}
+	}
+	t.endorsed[replica] = place
+}
+
 // forget drops a replica's receipt, by whichever ways it has come.
 func (t *tally) forget(replica ident.Key) {
 	t.direct = slices.DeleteFunc(t.direct, func(r holder) bool { return r.key == replica })
 	t.signed = slices.DeleteFunc(t.signed, func(key ident.Key) bool { return key == replica })
+	delete(t.endorsed, replica)
 	for relay, named := range t.relayed {
 		t.relayed[relay] = slices.DeleteFunc(named, func(key ident.Key) bool { return key == replica })
 		delete(t.places, route{relay, replica})
@@ -94,6 +104,13 @@ type machine struct {
 	key   ident.Key
 }
 
+func machineOf(key ident.Key, place wire.Place) machine {
+	if place == 0 {
+		return machine{key: key}
+	}
+	return machine{place: place}
+}
+
 // believing returns how many replicas have sent or signed their own receipt, or are named by certain relays. No key and no place
 // counts twice. A relay that lies about a place cannot lower the count, since any other word on that key stands too.
 func (t *tally) believing(believed func(relay ident.Key) bool) int {
@@ -109,12 +126,11 @@ func (t *tally) believing(believed func(relay ident.Key) bool) int {
 			continue
 		}
 		for _, key := range named {
-			at := machine{place: t.places[route{relay, key}]}
-			if at.place == 0 {
-				at.key = key
-			}
-			machines[key] = append(machines[key], at)
+			machines[key] = append(machines[key], machineOf(key, t.places[route{relay, key}]))
 		}
+	}
+	for key, place := range t.endorsed {
+		machines[key] = append(machines[key], machineOf(key, place))
 	}
 	for _, key := range t.signed {
 		if !t.holds(key) {
@@ -124,7 +140,8 @@ func (t *tally) believing(believed func(relay ident.Key) bool) int {
 	return mostPairs(machines)
 }
 
-// counted returns how many replicas count. Relayed receipts do if they have come through a trusted peer, or through two.
+// counted returns how many replicas count. Relayed receipts do if they have come through a trusted peer. So do those
+// of all others, once two have relayed any, but for those of the one whose word adds most.
 func (t *tally) counted(trusted func(relay ident.Key) bool) int {
 	witnesses := 0
 	for relay, named := range t.relayed {
@@ -133,10 +150,16 @@ func (t *tally) counted(trusted func(relay ident.Key) bool) int {
 			witnesses++
 		}
 	}
-	if witnesses >= 2 {
-		return t.claimed()
+	if witnesses < 2 {
+		return t.believing(trusted)
 	}
-	return t.believing(trusted)
+	least := t.claimed()
+	for liar := range t.relayed {
+		if !trusted(liar) {
+			least = min(least, t.believing(func(relay ident.Key) bool { return relay != liar }))
+		}
+	}
+	return least
 }
 
 // withStandIns returns how many replicas there are if each peer stands for one: itself, or else one that it has named.

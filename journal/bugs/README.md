@@ -5,6 +5,9 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Publishing, confirming and forks
 
+- [A full disk deleted the record of requests](full-disk-deletes-the-record-of-requests.md)
+- [A producer took its own expired blocks for another signer's](own-old-block-is-taken-for-a-twins.md)
+- [A peer's checkpoint made a fresh pending block `expired`](checkpoint-expires-a-fresh-block.md)
 - [Each guarded signature lists the whole folder of guards](guard-lists-its-folder.md)
 - [One contact's invented receipts counted once another had relayed any](second-relay-lends-a-liar-credit.md)
 - [A retry asked its signer for another header, and the key stopped](retry-asks-for-another-header.md)

@@ -104,3 +104,23 @@ func TestAConfirmedBlockIsNotStrandedByCheckpointsOrByItsNodesDowntime(t *testin
 		}
 	}
 }
+
+func TestPending_PeersCheckpointExpiresNoFreshBlock(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	producer := w.nodes[0]
+	w.trust(w.nodes[1:3]...)
+	w.spread(producer.publish(100))
+	w.nodes[1].kill()
+	first, last := producer.answer(w.body(100), 0), producer.answer(w.body(100), 0).Header
+	w.spread(last)
+	for _, n := range w.nodes[3:] {
+		n.restartAt(memfs.New(), store.Position{Producer: last.Producer, Seq: last.Seq, Hash: last.Hash})
+		w.ready(n)
+	}
+	if w.run(30 * time.Second); first.Err != nil || len(producer.Status().Stranded) > 0 {
+		t.Fatalf("the publish gave %v, and the status has %v", first.Err, producer.Status().Stranded)
+	}
+	w.nodes[1].start()
+	w.confirm(first)
+}

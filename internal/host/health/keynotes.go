@@ -21,8 +21,9 @@ const (
 )
 
 // noteTwin takes a live block that came from a peer. If it has this node's key, another node signs with that.
+// An old one may be its own, fetched again for a reader.
 func (m *Monitor) noteTwin(t latency.Timing) {
-	if now := m.env.Now(); t.Header.Producer == m.key && now-t.Took > twinMargin {
+	if now := m.env.Now(); t.Header.Producer == m.key && now-t.Took > twinMargin && t.Took < twinMemory {
 		m.twinUntil = now + twinMemory
 	}
 }

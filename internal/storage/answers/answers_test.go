@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -169,5 +171,27 @@ func TestARequestThatACrashCutOffDoesNotTakeAStandbysBlockThatHadCome(t *testing
 	s.reopen()
 	if seq, err := s.Number(Request{Content: ContentOf(h), ID: "r", Retry: true}, 2, h); err == nil {
 		t.Errorf("the retry gets block %d", seq)
+	}
+}
+
+func TestFile_OutlivesAFullDisk(t *testing.T) {
+	s := newShelf(t)
+	s.publish("one", "first", 1)
+	s.checkWrite(&os.PathError{Err: syscall.ENOSPC})
+	s.reopen()
+	if seq, err := s.Number(Request{Content: contentOf("one"), ID: "first", Retry: true}, 2, s.store.Latest(key)); seq != 1 {
+		t.Errorf("the retry got block %d: %v", seq, err)
+	}
+}
+
+func TestRetry_ArchivedBlockShowsNoOtherSigner(t *testing.T) {
+	s := newShelf(t)
+	one := s.publish("one", "", 1)
+	s.publish("two", "", 2)
+	must(t, s.store.Prune(2*time.Hour))
+	s.publish("three", "", 3)
+	must(t, s.store.SaveAll([]store.Item{{Header: one, Body: []byte("one"), Age: 2 * time.Hour, Old: true, Named: true}}, 2*time.Hour)[0])
+	if seq, err := s.Number(Request{Content: contentOf("new"), ID: "new", Retry: true, Now: 2 * time.Hour}, 4, s.store.Latest(key)); seq != 4 {
+		t.Errorf("the retry got block %d: %v", seq, err)
 	}
 }

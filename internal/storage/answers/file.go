@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -27,6 +28,7 @@ type file struct {
 	kept      int    // entries at the last rewrite, or at the start
 	stale     bool   // it must be rewritten before a line is added
 	closed    bool
+	noRoom    error // why it is stale, if that is a full disk
 	// since has the lines that a compaction has yet to take in. It is nil if none is under way, or that is void.
 	since *bytes.Buffer
 	// displaced counts the times that a request took the number of one with an ID that had failed.
@@ -206,7 +208,7 @@ func (b *Book) write() {
 
 // replace writes the file anew.
 func (b *Book) replace() {
-	b.file.stale, b.file.unwritten, b.file.since = false, nil, nil
+	b.file.stale, b.file.unwritten, b.file.since, b.file.noRoom = false, nil, nil, nil
 	b.checkWrite(b.rewrite())
 }
 
@@ -236,16 +238,21 @@ func (b *Book) mend() {
 	}
 }
 
-// checkWrite removes the file after a failed write, since its older lines may be wrong now.
+// checkWrite removes the file after a failed write, since its older lines may be wrong now. That could matter only to a later block.
+// A full disk would not take one either, so then the file stays, and Sync refuses the block instead.
 func (b *Book) checkWrite(err error) {
-	if err != nil && !b.file.closed {
-		b.file.stale, b.file.since = true, nil
-		removal := durable.Remove(b.file.path)
-		if removal == nil {
-			b.file.mended = b.file.displaced
-		}
-		b.log.Warn("cannot write which request made each block", "error", errors.Join(err, removal))
+	if err == nil || b.file.closed {
+		return
 	}
+	b.file.stale, b.file.since, b.file.noRoom = true, nil, nil
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		b.file.noRoom = err
+	} else if removal := durable.Remove(b.file.path); removal == nil {
+		b.file.mended = b.file.displaced
+	} else {
+		err = errors.Join(err, removal)
+	}
+	b.log.Warn("cannot write which request made each block", "error", err)
 }
 
 func (f *file) add(text []byte) error {

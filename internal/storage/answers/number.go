@@ -76,7 +76,7 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (seq uint64,
 			l.serial = 0 // that entry has hidden the other node's block
 		}
 	}
-	b.enterUnseen(r.Producer, latest)
+	b.enterUnseen(r.Producer, latest, r.Now)
 	switch {
 	case r.Seq == 0:
 		seq, err = b.choose(l, r, next, latest)
@@ -210,7 +210,9 @@ func (b *Book) Sync() error {
 		}
 		b.sync()
 	}
-	if b.file.mended < displaced {
+	if b.file.mended < displaced && b.file.noRoom != nil {
+		return fmt.Errorf("cannot write which request makes the block: %w", b.file.noRoom)
+	} else if b.file.mended < displaced {
 		return fmt.Errorf("%s can be neither written nor removed, and would give this block to another request", b.file.path)
 	}
 	return nil

@@ -96,7 +96,7 @@ func (d drawing) reread() {
 func (d drawing) network(seed uint64, load Load) *scenario.Scenario {
 	s := scenario.Builtin()
 	s.Seed, s.Events, s.Votes.Rate = seed, nil, 0
-	s.HeaderVersion = 2 // a seed keeps its run, and AddHeaderSwitches draws the other
+	s.HeaderVersion = 2                                                      // a seed keeps its run, and AddHeaderSwitches draws the other
 	s.Nodes = int(minNodes * math.Pow((maxNodes+1.0)/minNodes, d.Float64())) // as many tiny networks as large
 	if load == Gathered {
 		s.Nodes = minGatheredNodes + d.IntN(maxGatheredNodes-minGatheredNodes+1)

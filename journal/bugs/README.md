@@ -5,6 +5,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Publishing, confirming and forks
 
+- [After a recovery from a checkpoint, a failover stopped the key](standby-stops-after-a-recovery.md)
 - [A full disk deleted the record of requests](full-disk-deletes-the-record-of-requests.md)
 - [A producer took its own expired blocks for another signer's](own-old-block-is-taken-for-a-twins.md)
 - [A peer's checkpoint made a fresh pending block `expired`](checkpoint-expires-a-fresh-block.md)

@@ -16,5 +16,5 @@ or one that the producer remembers as a contact. Each counts once for its place.
 
 **Left.** Two hostile relays can still invent receipts. And [validators at another site](validators-are-no-replicas.md) still do not count: a receipt that a sentry passed to a stranger would tell it which sentry shields which validator, and a signed one would prove it.
 
-**Tests.** `TestReceipts_SecondRelayLendsALiarNothing` and `TestReceipts_KnownKeysCountThroughOneRelay`.
+**Tests.** `TestReceipts_SecondRelayLendsALiarNothing` and `TestReceipts_KnownKeysCountThroughOneRelay`. Schedule 25000012s now passes, and fails again without the signatures. Three of the four seeds of `one-relay` stay open.
 In `TestABootstrapNodesWordCountsOnceAnotherContactHasTheBlock` the relay now drops the signatures. Its replicas are earlier contacts, which would else confirm the block rightly, before the rule under test.

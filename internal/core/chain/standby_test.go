@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -443,4 +444,22 @@ func TestColdStandby_ReportsALostBlockThatItHasPassed(t *testing.T) {
 	w.until(time.Minute, "block 2 is called lost", func() bool { lost := standby.Lost(primary.key); return lost != nil && lost.Seq == 2 })
 	w.confirm(standby.submit(chain.Request{Producer: primary.key, Seq: 2, Replace: true, Body: w.body(100)}))
 	w.confirm(next)
+}
+
+func TestStandby_GoesOnAfterARecoveryByCheckpoint(t *testing.T) {
+	t.Parallel()
+	w, primary, standby := sharedKey(t)
+	last := primary.publish(100)
+	for _, n := range w.nodes {
+		n.kill()
+	}
+	w.run(time.Second)
+	for _, n := range w.nodes {
+		n.disk, n.checkpoint = memfs.New(), []store.Position{{Producer: last.Producer, Seq: last.Seq, Hash: last.Hash}}
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.spread(w.confirm(primary.offer(w.body(100), last.Seq+1)), primary.publish(100))
+	primary.kill()
+	w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
+	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
 func TestNoNodeBecomesReadyWithoutMostOfTheNetwork(t *testing.T) {
@@ -62,6 +63,7 @@ func TestNoNodeBecomesReadyAmongTheFirst50Of101(t *testing.T) {
 	t.Parallel()
 	const cut, heal = 2 * time.Second, 45 * time.Second
 	p := quietPlan(101, heal+15*time.Second)
+	p.HeaderVersion = block.V2 // which keeps the run in which it is
 	side := bystanders(p)[:50]
 	p.Faults = []plan.Fault{
 		{Kind: scenario.Partition, At: cut, For: heal - cut, Nodes: side},

@@ -2,7 +2,6 @@ package faults_test
 
 import (
 	"fmt"
-	"maps"
 	"testing"
 	"time"
 
@@ -12,12 +11,9 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
 
-// The open schedules whose blocks are streamed.
-func init() {
-	maps.Copy(openSchedules, map[string]check.Kind{
-		// A producer behind NAT reaches only one node, and needs receipts from two.
-		"25000012s": check.Slow,
-	})
+// A producer behind NAT reaches only one node, and needs receipts from two.
+func TestReceipts_SignedOnesPassOneRelay(t *testing.T) {
+	sweep(t, named("25000012s"))
 }
 
 // largeStreamed runs streamed blocks of 12 MB. The first comes too soon after the start to have hints.

@@ -50,7 +50,7 @@ var openCauses = []struct {
 	{"slow-disk", "181001007", slow},
 	{"unknown-address", "501100477f", slow},
 	{"holder-without-udp", "502100009vrlstxuw 502000084vrlstxu", slow},
-	{"one-relay", "501000950 504000157n 191001275 191200531v", slow},
+	{"one-relay", "501000950 504000157n 191001275", slow},
 	{"greedy-burst", "142000628f 3094f", slow},
 	{"unserved-block", "191101354f 191100273f 168u 2028", slow},
 	{"published-again", "501100539f 61000320f", slow},

@@ -58,8 +58,19 @@ func (ks *Keys) seekPassed(p *publisher, l *log.Log, b *pending, m *wire.Confirm
 
 // missesSkipped is misses for a number before the node's history. It has expired if any peer has pruned it.
 func (ks *Keys) missesSkipped(p *publisher, seq uint64) bool {
-	return seq > p.forgone && seq < ks.node.Store.Base(p.Key) && seq >= ks.firstUnconfirmed(p) &&
+	return seq > ks.forgone(p) && seq < ks.node.Store.Base(p.Key) && seq >= ks.firstUnconfirmed(p) &&
 		seq >= p.prunedBases.reachedBy(1, ks.heads.Respondents())
+}
+
+// forgone returns the number up to which the operator does without a key's skipped blocks. A block that follows the checkpoint and
+// names no parent's lineage says so to every node that has that checkpoint: its producer knew of no earlier header, and was told to go on.
+func (ks *Keys) forgone(p *publisher) uint64 {
+	skip := ks.logs.SkipOf(p.Key)
+	wentOn := func(h *block.Header) bool { return h.Parent == 0 && h.Version != block.V1 && !h.Replaces }
+	if skip != nil && slices.ContainsFunc(ks.node.Store.Headers(p.Key, skip.Checkpoint+1), wentOn) {
+		return max(p.forgone, skip.Checkpoint)
+	}
+	return p.forgone
 }
 
 // reviewLacking follows a receipt whose sender has found no copy of a skipped predecessor. As many as would have confirmed the block make that one lost.

@@ -28,11 +28,9 @@ func (ks *Keys) NoteKeyHead(l *log.Log, r *peers.Row, h wire.Head) {
 		ks.receipts.Object(r.Peer, l)
 	}
 	if p := ks.publisher(l.Key); p != nil && r.Chosen {
+		p.peerBases.note(r, h.Base)
 		if !h.Skipped {
 			p.prunedBases.note(r, h.Base)
-		}
-		if !h.Skipped || ks.mayHaveExpired(p, h.Base-1) { // a peer fetches the skipped blocks that a receipt needs
-			p.peerBases.note(r, h.Base)
 		}
 	}
 }

@@ -58,13 +58,22 @@ func (ks *Keys) OverdueKeys() (names []wire.Producer) {
 	return names
 }
 
-// strandedBelow returns the number below which most peers keep none of a key's blocks, and too few to confirm one do.
+// strandedBelow returns the number below which a key's blocks have expired at most peers. A checkpoint above fresh blocks
+// strands none, since a peer fetches those that a receipt needs.
 func (ks *Keys) strandedBelow(p *publisher) uint64 {
+	if below := ks.keptFrom(p.peerBases); ks.mayHaveExpired(p, below-1) {
+		return below
+	}
+	return ks.keptFrom(p.prunedBases)
+}
+
+// keptFrom returns the number below which, by some bases, most peers keep none of a key's blocks, and too few to confirm one do.
+func (ks *Keys) keptFrom(bases peerBases) uint64 {
 	if !ks.node.Sync.Informed() {
 		return 1
 	}
 	respondents := ks.heads.Respondents()
-	return p.peerBases.reachedBy(max(quorum.Majority(respondents.Count), respondents.Count-max(1, ks.node.Network.Confirmations)+1), respondents)
+	return bases.reachedBy(max(quorum.Majority(respondents.Count), respondents.Count-max(1, ks.node.Network.Confirmations)+1), respondents)
 }
 
 // stranded returns the lowest block that a key has lately signed here, or still awaits, and that may not spread. It may be nil.
@@ -90,12 +99,12 @@ func (ks *Keys) stranded(p *publisher) *block.Header {
 // giveUpStranded ends the waits for the blocks that can no longer be confirmed. Those that the node still holds stay
 // pending, in case peers with a longer history turn up.
 func (ks *Keys) giveUpStranded(p *publisher) {
-	base, below := ks.node.Store.Base(p.Key), ks.strandedBelow(p)
+	base, below, skipped := ks.node.Store.Base(p.Key), ks.strandedBelow(p), ks.keptFrom(p.peerBases)
 	p.pending = slices.DeleteFunc(p.pending, func(b *pending) bool {
 		pruned := b.header.Seq < base && !ks.node.Store.Has(b.header)
 		// Behind sentries the replicas' bases are unknown. But those that confirmed a later block need not keep an old number.
 		seq := b.header.Seq
-		passed := seq < max(base, below) ||
+		passed := seq < max(base, below) || b.again && seq < skipped ||
 			seq < ks.confirmedThrough(p) && slices.ContainsFunc(ks.node.Store.Between(p.Key, seq, seq+1), ks.logs.PastWindow)
 		if len(b.reports) > 0 && (pruned || passed && b.overdue(ks.node.Now())) {
 			outcome := ks.progress(p, b.header, b.again)

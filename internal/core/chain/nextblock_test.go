@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -79,6 +80,39 @@ func TestPassedBlocks_LostBodyGivesAGapBehindASentry(t *testing.T) {
 	if !isGap(got[0]) || got[0].Seq != 1 || got[0].Last > 3 || !validator.Ready() {
 		t.Errorf("the stream has %+v", got)
 	}
+}
+
+func TestPassedBlocks_OneGapNamesALostRun(t *testing.T) {
+	t.Parallel()
+	w, producer := rejectingWorld(t, 12)
+	var bad []*block.Header
+	for _, run := range []int{10, 2} {
+		bad = append(bad, producer.publishBadRun(run, 100)...)
+		w.spread(append(bad, producer.publish(100))...)
+	}
+	w.run(15 * time.Second)
+	keepers := append(w.keepersOf(bad), producer)
+	idle := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return slices.Contains(keepers, n) })
+	for _, n := range keepers {
+		n.kill()
+	}
+	n := idle[0]
+	w.seed, n.checkpoint = idle[1], stream.End(n.Store).Positions()
+	n.restart(memfs.New())
+	w.ready(n)
+	wantGap := func(after stream.Cursor, within time.Duration, first, last uint64) {
+		t.Helper()
+		f, got := stream.Follow(n.Store, after), []stream.Event(nil)
+		w.until(within, "the stream ends", func() bool {
+			got = append(got, events(f)...)
+			return slices.ContainsFunc(got, isGap)
+		})
+		if gap := got[len(got)-1]; gap.Seq != first || gap.Last != last {
+			t.Fatalf("the gap is from %d to %d", gap.Seq, gap.Last)
+		}
+	}
+	wantGap(nil, 90*time.Second, 1, 10)
+	wantGap(stream.Cursor{{Position: store.Position{Producer: producer.key, Seq: 10, Hash: bad[9].Hash}}}, 30*time.Second, 12, 13)
 }
 
 func TestPassedBlocks_BodiesWaitForMissedBlocks(t *testing.T) {

@@ -33,7 +33,7 @@ type Gaps struct {
 	searches map[*log.Log]*gapSearch // for the lowest hole of each, unless the node is starting
 	private  peer.Slot[map[ident.Key]privateSearch]
 	passed   passedSearches
-	// latest is the last search that has found a gap, at latestAt, or nil.
+	// latest is the last search that has found a gap or made way for one of bodies, at latestAt, or nil.
 	latest   *gapSearch
 	latestAt env.Time
 }
@@ -119,6 +119,10 @@ func (q *inquiry) gone(now env.Time) bool {
 // Invariant: hole.Last only falls, and lies below every later block that a peer has named and that the node may take.
 type gapSearch struct {
 	hole store.Hole
+	// lacked is the hole's Last before any answer.
+	lacked uint64
+	// bodies says that peers have passed the hole's blocks, and that no holder was found. They are then asked to list only what they can serve.
+	bodies bool
 	// began is when the first peers were asked. Until then inquiries is nil.
 	began env.Time
 	// watched is since when this search, and those that it follows on, have known every contact.
@@ -151,7 +155,7 @@ func (gs *Gaps) SeekWanted() {
 		gs.sought = append(gs.sought, l)
 		gs.seekFrom(l, hole.First)
 		if gs.searches[l] == nil && gs.maySearch() {
-			gs.searches[l] = &gapSearch{hole: hole}
+			gs.searches[l] = &gapSearch{hole: hole, lacked: hole.Last}
 		}
 	}
 	for _, l := range before {
@@ -194,8 +198,23 @@ func (gs *Gaps) Review() {
 			delete(gs.searches, l) // after a sleep, the answers are old
 		}
 		if gs.searches[l] != nil {
+			gs.followLostBodies(l)
 			gs.reviewGap(l, gs.searches[l])
 			gs.node.ReviewWithin(log.ReviewEvery)
+		}
+	}
+}
+
+// followLostBodies begins a search again once its first body counts as lost. The new one is for all that are lost in a row, since each answer
+// that listed one of them has ended the hole there.
+func (gs *Gaps) followLostBodies(l *log.Log) {
+	s := gs.searches[l]
+	if last, lost := gs.wants.SeekRun(l, s.hole.First, s.lacked); lost && !s.bodies {
+		hole := s.hole
+		hole.Last = last
+		gs.searches[l] = &gapSearch{hole: hole, lacked: last, bodies: true}
+		if s.inquiries != nil {
+			gs.latest, gs.latestAt = s, gs.node.Now()
 		}
 	}
 }
@@ -235,7 +254,9 @@ func (gs *Gaps) reviewGap(l *log.Log, s *gapSearch) {
 		s.wide, outdated = true, env.Never
 	}
 	if !gs.askAgain(s, outdated) && s.archivesAt != env.Never {
-		gs.node.Store.Leases.SetGone(s.hole)
+		if gs.node.Store.Leases.SetGone(s.hole); s.bodies {
+			gs.wants.NoteLost(l)
+		}
 		delete(gs.searches, l)
 		gs.latest, gs.latestAt = s, gs.node.Now()
 	}
@@ -377,7 +398,7 @@ func (gs *Gaps) sendInquiry(l *log.Log, s *gapSearch, q *inquiry) {
 	if q.reply == holds && notTaken {
 		wait = log.GoneAfter / 2 // nothing can be fetched, and this may last for the whole retention
 	}
-	list := &wire.List{Producer: l.Name, Nonce: q.nonce, Search: true, Wide: s.wide, Spans: []wire.Span{{First: s.hole.First, Last: q.last}}}
+	list := &wire.List{Producer: l.Name, Nonce: q.nonce, Search: true, Wide: s.wide, Bodies: s.bodies, Spans: []wire.Span{{First: s.hole.First, Last: q.last}}}
 	q.unanswered, q.asked = q.unanswered+1, gs.node.Now()
 	q.list = ask.Ask(gs.node.Asker, to, ask.Question[*wire.Headers]{
 		Tries: 1, Delay: max(0, wait-to.Timeout()),
@@ -423,7 +444,7 @@ func (gs *Gaps) noteReply(l *log.Log, s *gapSearch, q *inquiry, m *wire.Headers)
 		return
 	}
 	// A block that this node does not take is not gone either. One that the peer has passed is, once no holder can be found.
-	usable := !lowest.Bare && !gs.endings.Unprovable(l, q.peer, h) && (!lowest.Passed || !gs.wants.SoughtInVain(l, h.Seq, log.StaleAfter))
+	usable := !lowest.Bare && !gs.endings.Unprovable(l, q.peer, h) && (!lowest.Passed || !s.bodies)
 	unnamed := !lowest.Bare && gs.endings.Unnamed(l, h)
 	q.unanswered, s.unnamed = 0, s.unnamed || unnamed
 	endHoleAt := func(last uint64) {

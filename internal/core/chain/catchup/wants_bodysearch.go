@@ -29,11 +29,12 @@ type bodySearch struct {
 	last, due env.Time   // of the rounds
 	fetcher   *peer.Peer // a peer that is fetching some of the bodies, as of promised
 	promised  env.Time
-	awaited   int64  // the bytes of the refills
-	fetched   uint64 // of those that were saved
-	seen      uint64 // the highest passed number at KeepUnreplicated's last look
-	outlived  uint64 // consumers keep the passed blocks up to here, whose bodies nobody has any more
-	givenUp   uint64 // what the store was last given as SetUnsupplied
+	awaited   int64    // the bytes of the refills
+	fetched   uint64   // of those that were saved
+	seen      uint64   // the highest passed number at KeepUnreplicated's last look
+	outlived  uint64   // consumers keep the passed blocks up to here, whose bodies nobody has any more
+	givenUp   uint64   // what the store was last given as SetUnsupplied
+	lostAt    env.Time // when a stream last got a gap for bodies, or zero
 }
 
 // Unsupplied returns, for some producers, the first block at which streams wait because peers have only its header.
@@ -63,6 +64,31 @@ func (ws *Wants) reviewBodies() {
 		ws.bodies.timer.Within(log.ReviewEvery)
 	}
 }
+
+// SeekRun keeps seeking the needed bodies from first to last, for a stream that waits there. It reports whether the first is lost,
+// and how many are in a row. Holders have a minute to return. Right after a gap they have had it, and get only the time of a search.
+func (ws *Wants) SeekRun(l *log.Log, first, last uint64) (through uint64, lost bool) {
+	s, now := &ws.backlogs.Of(l).search, ws.node.Now()
+	from, _ := slices.BinarySearchFunc(s.needs, first, compareNeed)
+	end, _ := slices.BinarySearchFunc(s.needs, last+1, compareNeed)
+	for _, n := range s.needs[from:end] {
+		n.until, n.hopsUntil = max(n.until, now+ownNeed), max(n.hopsUntil, now+ownNeed)
+	}
+	patience := log.StaleAfter
+	if s.lostAt != 0 && now-s.lostAt < log.StaleAfter {
+		patience = log.GoneAfter
+	}
+	if !ws.SoughtInVain(l, first, patience) {
+		return 0, false
+	}
+	for through = first; through < last && ws.SoughtInVain(l, through+1, log.GoneAfter); {
+		through++
+	}
+	return through, true
+}
+
+// NoteLost follows a gap for such bodies.
+func (ws *Wants) NoteLost(l *log.Log) { ws.backlogs.Of(l).search.lostAt = ws.node.Now() }
 
 // noteGivenUp lets the streams that wait at a body which has long had no holder begin a search, and so get their gap.
 func (ws *Wants) noteGivenUp(l *log.Log, s *bodySearch) {

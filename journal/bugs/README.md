@@ -313,6 +313,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Starts and readiness
 
+- [A node with a stale list said that it was catching up](stale-list-is-called-catching-up.md)
 - [A new node blamed an honest producer when a minority gave its backlog too low an age](backlog-with-too-low-an-age.md)
 - [A start waited for blocks that their announcers did not have](bare-header-holds-start.md)
 - [A node stayed ready for up to 12 s without a block that a bare majority held](bare-majority-noticed-late.md)

@@ -37,6 +37,7 @@ const (
 	NoQuorum   = catchup.NoQuorum
 	CutOff     = catchup.CutOff
 	Behind     = catchup.Behind
+	StaleList  = catchup.StaleList
 	CannotSave = catchup.CannotSave
 
 	Checking     = catchup.Checking

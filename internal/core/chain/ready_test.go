@@ -295,7 +295,7 @@ func TestANarrowlyBehindNodeStaysSoWhenTheProducerIsListedAgain(t *testing.T) {
 	n := w.nodes[9]
 	n.turn(func() { n.SetNetwork(network.New("test", 3, []ident.Key{w.nodes[1].key}, nil)) })
 	w.holdHalf()
-	w.until(10*time.Second, "it is behind", func() bool { return n.Why() == chain.Behind })
+	w.until(10*time.Second, "it is behind", func() bool { return n.Why() == chain.StaleList })
 	w.run(7 * time.Second)
 	w.nodes[3].kill()
 	w.nodes[4].kill()

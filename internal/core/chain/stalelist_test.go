@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -31,5 +33,18 @@ func TestAJoinerThatStillListsASealedKeyTakesNoForgedBlock(t *testing.T) {
 	}
 	if a.ready(a.plain); a.plain.holds(forged) {
 		t.Error("the joiner has taken a forged block")
+	}
+}
+
+func TestStatus_NamesAStaleList(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 2)
+	n := w.nodes[5]
+	w.network = network.New("test", 3, []ident.Key{w.nodes[0].key}, nil)
+	n.restart(memfs.New())
+	w.ready(n)
+	w.nodes[1].publish(100)
+	if w.until(15*time.Second, "it is unready", func() bool { return !n.Ready() }); n.Why() != chain.StaleList {
+		t.Errorf("it says that %s", n.Why())
 	}
 }

@@ -111,11 +111,14 @@ func TestAReplacementAndTheBlockThatItReplacesAreBothConfirmed(t *testing.T) {
 
 func TestANodeIsBehindWithoutARivalThatPeersFurtherBackHold(t *testing.T) {
 	t.Parallel()
-	for name, hinder := range map[string]func(*world, *node){
-		"its disk is slow": func(_ *world, n *node) { n.sync = time.Minute },
-		"the producer is unlisted": func(w *world, n *node) {
+	for name, c := range map[string]struct {
+		why    chain.Reason
+		hinder func(*world, *node)
+	}{
+		"its disk is slow": {chain.Behind, func(_ *world, n *node) { n.sync = time.Minute }},
+		"the producer is unlisted": {chain.StaleList, func(w *world, n *node) {
 			n.turn(func() { n.SetNetwork(network.New("test", 3, []ident.Key{w.nodes[1].key}, nil)) })
-		},
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 6, 1)
@@ -127,9 +130,9 @@ func TestANodeIsBehindWithoutARivalThatPeersFurtherBackHold(t *testing.T) {
 			n.push(w.sign(0, 2, first.Hash, bodies[1]), bodies[1])
 			w.nodes[0].publish(100)
 			n.alter = withoutHeaders
-			hinder(w, n)
+			c.hinder(w, n)
 			w.isolate()
-			w.until(10*time.Second, "it says that it is behind", func() bool { return n.Why() == chain.Behind })
+			w.until(10*time.Second, "it says that it is behind", func() bool { return n.Why() == c.why })
 		})
 	}
 }
@@ -166,7 +169,7 @@ func TestANodeIsBehindWithoutAnUnlistedProducersRivalBelowATopThatItShares(t *te
 	n.alter = mute
 	n.turn(func() { n.SetNetwork(network.New("test", 3, []ident.Key{w.nodes[1].key}, nil)) })
 	w.isolate()
-	w.until(10*time.Second, "it says that it is behind", func() bool { return n.Why() == chain.Behind })
+	w.until(10*time.Second, "it says that it is behind", func() bool { return n.Why() == chain.StaleList })
 }
 
 // withoutHeaders is an alter that keeps a node's blocks to itself.

@@ -21,6 +21,7 @@ const (
 	Paused     Reason = "it was paused, and is checking its blocks with its peers"
 	CutOff     Reason = "it has not heard from its peers"
 	Behind     Reason = "it is fetching blocks that it missed"
+	StaleList  Reason = "it does not list a producer whose blocks most peers hold, so its network file or members may be out of date"
 	CannotSave Reason = "it cannot save blocks"
 	CannotRead Reason = "it cannot read a part of its store"
 )
@@ -48,6 +49,8 @@ func (tr *Tracker) Why() Reason {
 		return CannotSave
 	case tr.unreadHoldsStart():
 		return CannotRead
+	case s == nil && tr.phase() == log.Behind && tr.lacksOnlyUnlisted():
+		return StaleList
 	case s == nil:
 		return reasonFor(tr.phase())
 	case len(tr.node.Contacts()) == 0 && tr.phase() < log.Waiting:
@@ -63,6 +66,12 @@ func (tr *Tracker) Why() Reason {
 	default:
 		return tr.startCause()
 	}
+}
+
+// lacksOnlyUnlisted reports whether the node lags on a producer that it does not list, and is fetching nothing.
+func (tr *Tracker) lacksOnlyUnlisted() bool {
+	fetches := func(l *log.Log) bool { return tr.wants.Owes(l, 0, l.Through+log.NextInLine) }
+	return tr.heads.AnyUnlisted() && !slices.ContainsFunc(tr.heads.Claimed(), fetches) && len(tr.pursuer.UnlistedLags()) > 0
 }
 
 // startCause returns why the initial sync began. Being cut off is over once a peer other than a private one answers.

@@ -17,7 +17,20 @@ Now a range has the number of open keys and their spread, and the times are move
 
 Stored times go by the wall clock, because a key's time runs on the trusted nodes while this one is down. A clock that jumps forward seals an open key early here. The node still takes the ends that most trusted nodes hold.
 
-On real processes, with five trusted nodes, round trips of 100 ms and 8,000 former keys, a follower restarted in 0.74 s, against 0.45 s with none and 34 s with `dfdd41a6`.
+On real processes, with five trusted nodes and round trips of 100 ms, in one run on four shared cores. Only the trusted nodes listed the keys.
+
+| seconds to readiness | no former key | 8,000 |
+| --- | --- | --- |
+| a follower | 0.47 | 0.67 |
+| the same after SIGKILL | 0.48 | 0.70 |
+| the same after all trusted nodes have restarted | 0.45 | 1.07 |
+| a validator behind a sentry | 2.00 | 2.06 |
+| a trusted node | 0.72 | 0.87 |
+| a follower on an empty disk | | 8.1 |
+| `dfdd41a6`, on the follower's folder | | 34.7 |
+
+Two earlier runs on an overloaded machine differed by up to 1.1 s and 1.8 s. After the first of them each state was counted once for all nodes that have it.
+`trusted.log` had 9.8 MB, and is written whole at a clean stop and once after a start. With 300,000 former keys and 16,000 seals, a trusted node's first statement after a change takes about 0.25 s of its event loop.
 
 ## Quotes of many seals
 
@@ -26,6 +39,6 @@ So pages go by ranges of hashed keys, and the short list of the latest seals sta
 
 ## What stays
 
-- **A joiner that no trusted node answers is ready without an unsealed former key's blocks.** It has the note `former_unlisted`, says that blocks may still come, and fetches them when the trusted nodes are back. To wait instead would let any peer that invents a former key stop every start while they are down. Sealed keys it learns from quotes.
+- **A joiner that no trusted node answers is ready without an unsealed former key's blocks.** It has the note `former_unlisted`, says that blocks may still come, and fetches them when the trusted nodes are back. To wait instead would let any peer that invents a former key stop every start while they are down. Sealed keys it learns from quotes. `TestTrustedList_JoinerAwaitsADeletedKeyInTheirSilence` is expected to fail.
 - **One trusted node cannot renew a start's wait,** since its endless pages look like a long list. So if one of three is down, and one of the others is over 5 s slower, the rest of that list comes after readiness. Its latest seals come first.
 - **With `confirmations = 1`, or one other listed node, one hostile trusted node confirms alone.** The setting asks for one receipt, and a signed receipt without the block is the same message as one with it.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/trust"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -384,5 +385,22 @@ func TestQuotes_LostPagesAreFetchedAgain(t *testing.T) {
 	a.run(15 * time.Second)
 	if quotes, usual := a.quotesOf(a.plain), a.quotesOf(a.nodes[1]); len(quotes) != len(usual) || len(quotes) < 3*len(a.trusted) {
 		t.Errorf("the node has %d quotes, and another %d", len(quotes), len(usual))
+	}
+}
+
+func TestTrustedList_JoinerAwaitsADeletedKeyInTheirSilence(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "is ready without")
+	a := newAgreeing(t)
+	a.give(a.nodes, a.removal())
+	a.give(nil, network.Members{Producers: a.remaining()})
+	a.run(sealWithin)
+	alterAll(a.trusted, sendNothing)
+	a.rejoin(a.plain)
+	early := !a.plain.holds(a.history...)
+	alterAll(a.trusted, nil)
+	a.until(30*time.Second, "the blocks come once they answer", func() bool { return a.plain.holds(a.history...) })
+	if early {
+		t.Error("the joiner is ready without the deleted key's blocks")
 	}
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -80,5 +81,31 @@ func (b *ballot) checkTold(n *node, missing, lost voteSet, notSpread int64) {
 	excused := notSpread + int64(n.Counters["drop_vote_unlisted_voter"]+n.Counters["drop_vote_unread_by_lab"])
 	if silent+max(countable-told, 0) > excused {
 		b.violate(VoteUntold, "%v never got %d votes whose time no report covers, and was told of %d of %d others", n, silent, told, countable)
+	}
+}
+
+// checkAccounted holds that a stream which changes its groups has had each accepted vote or a report of its time, whatever became
+// of the vote. That is owed if neither process has ended since, and they are in touch in the end. A run without faults has no report.
+func (b *ballot) checkAccounted(n *node) {
+	end, silent, first := b.plan.End, 0, plan.Vote{}
+	if n.spec.Regroups == nil || n.cheats || n.wrongClock() {
+		return
+	}
+	if i := slices.IndexFunc(n.Votes.Missed, func(m record.Missed) bool { return m.From >= 0 }); i >= 0 && len(b.plan.Faults) == 0 {
+		b.violate(VoteMisreported, "%v was told of a loss in a run without faults: %+v", n, n.Votes.Missed[i])
+	}
+	inTouch := make([]bool, len(b.nodes))
+	for i, voter := range b.nodes {
+		inTouch[i] = !voter.cheats && !voter.wrongClock() && b.connected(voter, n, end-tellTime, end) && together(voter, n).covers(end-tellTime, end)
+	}
+	for id := range b.accepted.all {
+		v := b.schedule.Vote(id)
+		owed := inTouch[v.Voter] && v.At+tellTime <= end && n.running.covers(v.At-settling, end) && b.nodes[v.Voter].running.covers(v.At, end)
+		if owed && !n.Votes.Got.Has(id) && b.reads(n, id) && !slices.ContainsFunc(n.Votes.Missed, func(m record.Missed) bool { return b.covers(n, m, v) }) {
+			silent, first = silent+1, cmp.Or(first, v)
+		}
+	}
+	if silent > 0 {
+		b.violate(VoteUntold, "%v had neither the vote nor a report of %d accepted votes, the first cast by %v at %s", n, silent, b.nodes[first.Voter], stamp(first.At))
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 var (
 	withVotes = flag.Bool("votes", false, "have the schedules cast votes, and keep the rules for them")
+	regroups  = flag.Bool("regroups", false, "have the schedules cast votes whose readers change their groups, with faults that are aimed at voters and holders")
 	gathered  = flag.Bool("gathered", false, "give the schedules enough nodes and votes for the votes to be gathered")
 )
 

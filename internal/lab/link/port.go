@@ -189,7 +189,7 @@ func (p *Port) cutFrom(to int) bool {
 			return true
 		}
 	}
-	return false
+	return slices.Contains(p.conditions.Unreached, to)
 }
 
 func (p *Port) admits(now time.Duration, from int) bool {

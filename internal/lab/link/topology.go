@@ -46,6 +46,7 @@ type Conditions struct {
 	Duplicate float64  `json:",omitzero"` // share of sent packets that arrive twice
 	Reorder   float64  `json:",omitzero"` // share of sent packets that later ones may overtake
 	NoUDP     bool     `json:",omitzero"` // a firewall passes TCP alone
+	Unreached []int    `json:",omitzero"` // the nodes to which all that it sends is lost, though others reach both
 	Cuts      []int    `json:",omitzero"` // indexes into Topology.Cuts
 }
 

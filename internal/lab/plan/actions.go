@@ -133,7 +133,7 @@ func (s *State) add(f *Fault) {
 		l := &s.Link
 		l.UpMbit, l.DownMbit = slower(l.UpMbit, f.Link.UpMbit), slower(l.DownMbit, f.Link.DownMbit)
 		l.Duplicate, l.Reorder = max(l.Duplicate, f.Link.Duplicate), max(l.Reorder, f.Link.Reorder)
-		l.NoUDP = l.NoUDP || f.Link.NoUDP
+		l.NoUDP, l.Unreached = l.NoUDP || f.Link.NoUDP, slices.Concat(l.Unreached, f.Link.Unreached)
 		if l.Loss == nil || f.Link.Loss != nil && *f.Link.Loss > *l.Loss {
 			l.Loss = f.Link.Loss
 		}

@@ -425,3 +425,12 @@ func (w *window) take(groups wire.Groups) {
 func (w *window) early(vote *wire.Vote, start uint64) bool {
 	return vote.Time < start || w.widened > w.started && vote.Time+micros(clockSlack) < start+micros(max(w.takenSince[vote.Data[0]]-w.started, 0))
 }
+
+// unowed reports whether a vote's window had ended when the node began to take its group. A want for the older slots of other groups brings such votes along.
+func (w *window) unowed(vote *wire.Vote) bool {
+	if w.widened == w.started || len(vote.Data) == 0 {
+		return false
+	}
+	since := w.takenSince[vote.Data[0]]
+	return since > w.started && w.env.Now()-since < retention && vote.Time+micros(Window+clockSlack) < w.timeOf(since)
+}

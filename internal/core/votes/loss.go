@@ -167,7 +167,7 @@ func (l *losses) drop(vote *wire.Vote, cause env.Counter, wall uint64) {
 		c.dropped++
 	case record == droppedCounted && !unlisted:
 		l.reporter.lost(index, 1)
-	case unlisted:
+	case unlisted || l.window.unowed(vote):
 	case vote.Time > wall: // a clock is wrong
 		l.reporter.gone(Lost, vote, false, ByVote)
 	default: // the same, unless peers could still have had the vote at the node's start. The accounts find it too.
@@ -285,7 +285,8 @@ func (l *losses) told(tally *wire.VoteTally, vouches bool) {
 		}
 		s, recalled := census.sheet(period), l.window.recalls(tally, period)
 		sameVoters := !recalled && i < len(tally.Digests) && tally.Digests[i] == s.digest && !s.erased
-		if sameVoters && !l.table.BehindSentries() { // a sentry that agrees may be cut off, and restart before it has told anyone
+		// A sentry that agrees may be cut off, and restart before it has told anyone. Holders that are newer than a period hear of it only by polls.
+		if sameVoters && !l.table.BehindSentries() && !s.stranded {
 			l.window.unshown = slices.DeleteFunc(l.window.unshown, func(p uint64) bool { return p == period })
 		}
 		if !tally.Poll && i < len(tally.Digests) && (tally.Digests[i] != 0 || theirs == 0) {
@@ -480,12 +481,26 @@ func (l *losses) expire(waiting func(end uint64) map[uint64]idSet, firstQueued u
 		}
 		l.startUnheard, l.startForgotten = true, w.oldestKept() > before(w.heldStart(), Window)>>slotBits
 	}
+	l.forwardStranded()
 	l.window.forwarded.keep(l.forwards)
 	l.reporter.flush(firstQueued)
 	if !l.window.narrow() {
 		l.reporter.sweep(periodOf(min(open, max(l.unsettled, l.window.oldestKept()))))
 	}
 	l.accounts.round()
+}
+
+// forwardStranded forwards the recalled periods with stranded votes in which the node was narrow, or that are from before it last was.
+func (l *losses) forwardStranded() {
+	w := l.window
+	w.unshown = slices.DeleteFunc(w.unshown, func(period uint64) bool {
+		s := w.census.sheets[period]
+		due := s != nil && s.stranded && l.forwards(period)
+		if due {
+			w.forwarded.begin(period, &w.census).sheet(period).stranded = true
+		}
+		return due
+	})
 }
 
 // close adds a slot's counts to its period's, and empties it.

@@ -246,9 +246,16 @@ func (w *window) strand(v *wire.Vote) {
 	if s := w.slotOf(v); s != nil && s.find(v) != nil {
 		s.stranded = append(s.stranded, v)
 		w.owe(s.index, s.index)
+		w.recall(periodOf(s.index))
+	} else {
+		w.abandon(periodOf(v.Time >> slotBits))
 	}
-	w.census.sheet(periodOf(v.Time >> slotBits)).stranded = true
-	w.recall(periodOf(v.Time >> slotBits))
+}
+
+// abandon notes that stranded votes of a period can no longer be fetched.
+func (w *window) abandon(period uint64) {
+	w.census.sheet(period).stranded = true
+	w.recall(period)
 }
 
 // recall has the node show a period in its polls.

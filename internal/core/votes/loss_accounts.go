@@ -36,8 +36,10 @@ type accounts struct {
 	losses   *losses
 	interest *interest
 
-	named    wire.Groups
-	allSince env.Time // that some reader has read all, or Never
+	named wire.Groups
+	// Some reader has read all since allSince, or that is Never. allFrom is the period by the clock of that time, which a suspend does not move.
+	allSince env.Time
+	allFrom  uint64
 	// had is the accepted votes of the latest summedPeriods.
 	had          map[uint64]*groupSums
 	latest       *groupSums
@@ -93,10 +95,10 @@ func (as *accounts) read(all bool, named wire.Groups) {
 	as.pass()
 	switch {
 	case all && as.allSince == env.Never:
-		as.allSince = as.env.Now()
+		as.allSince, as.allFrom = as.env.Now(), periodOf(w.now()>>slotBits)
 	case !all && as.allSince != env.Never:
 		if named != wire.NoGroups {
-			as.takeOver(periodOf(w.timeOf(as.allSince) >> slotBits))
+			as.takeOver(min(as.allFrom, periodOf(w.timeOf(as.allSince)>>slotBits)))
 		}
 		as.allSince = env.Never
 	}

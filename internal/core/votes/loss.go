@@ -481,26 +481,12 @@ func (l *losses) expire(waiting func(end uint64) map[uint64]idSet, firstQueued u
 		}
 		l.startUnheard, l.startForgotten = true, w.oldestKept() > before(w.heldStart(), Window)>>slotBits
 	}
-	l.forwardStranded()
 	l.window.forwarded.keep(l.forwards)
 	l.reporter.flush(firstQueued)
 	if !l.window.narrow() {
 		l.reporter.sweep(periodOf(min(open, max(l.unsettled, l.window.oldestKept()))))
 	}
 	l.accounts.round()
-}
-
-// forwardStranded forwards the recalled periods with stranded votes in which the node was narrow, or that are from before it last was.
-func (l *losses) forwardStranded() {
-	w := l.window
-	w.unshown = slices.DeleteFunc(w.unshown, func(period uint64) bool {
-		s := w.census.sheets[period]
-		due := s != nil && s.stranded && l.forwards(period)
-		if due {
-			w.forwarded.begin(period, &w.census).sheet(period).stranded = true
-		}
-		return due
-	})
 }
 
 // close adds a slot's counts to its period's, and empties it.

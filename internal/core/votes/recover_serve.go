@@ -227,17 +227,35 @@ func (w *window) poll(end uint64, lacking bool) *wire.VoteTally {
 	if from == w.oldestTallied() {
 		from = w.firstHeld(from, end)
 	}
-	first, to := w.periods()
-	turn := w.polls / 2 % max(len(w.unshown)+len(w.forwarded.order), 1)
-	if other && turn < len(w.unshown) {
-		to = max(first, min(to, w.unshown[turn]+pollPeriods))
-	}
-	t := w.withPast(w.tally(min(from, end), end), max(first, to-min(to, pollPeriods)), to, false)
-	if turn -= len(w.unshown); other && turn >= 0 && turn < len(w.forwarded.order) {
-		w.forwarded.show(t, w.forwarded.order[turn])
+	t := w.tally(min(from, end), end)
+	if !other || !w.showRecalled(t, w.polls/2) {
+		first, to := w.periods()
+		w.withPast(t, max(first, to-min(to, pollPeriods)), to, false)
 	}
 	t.Poll, t.Quiet = true, 0 // a poll has no such field
 	return t
+}
+
+// showRecalled puts the unshown or forwarded period whose turn it is in a poll, and reports whether it did. One in which
+// the node did not take every vote waits until no peer would take the poll to vouch for it.
+func (w *window) showRecalled(poll *wire.VoteTally, turn int) bool {
+	periods := slices.Concat(w.unshown, w.forwarded.order)
+	if len(periods) == 0 {
+		return false
+	}
+	period := periods[turn%len(periods)]
+	switch first, end := w.periods(); {
+	case w.forwarded.censuses[period] != nil:
+		w.forwarded.show(poll, period)
+	case period >= first && !w.narrow():
+		to := min(end, period+pollPeriods)
+		w.withPast(poll, max(first, to-min(to, pollPeriods)), to, false)
+	case !w.recent(period) && cmp.Or(w.census.sheets[period], &sheet{}).stranded:
+		w.withPast(poll, period, period+1, false)
+	default:
+		return false
+	}
+	return true
 }
 
 // strand notes an own vote that was not seen to get out in its window. No relay takes it any more, so the node shows it in its polls,
@@ -254,7 +272,7 @@ func (w *window) strand(v *wire.Vote) {
 
 // abandon notes that stranded votes of a period can no longer be fetched.
 func (w *window) abandon(period uint64) {
-	w.census.sheet(period).stranded = true
+	w.census.sheet(period).stranded, w.forwarded.sheet(period).stranded = true, true
 	w.recall(period)
 }
 
@@ -343,9 +361,7 @@ func (w *window) narrowPoll(first uint64) *wire.VoteTally {
 			t.Slots = append(t.Slots, wire.SlotSum{Count: uint32(len(s.stranded))})
 		}
 	}
-	if order := w.forwarded.order; len(order) > 0 {
-		w.forwarded.show(t, order[w.polls%len(order)])
-	}
+	w.showRecalled(t, w.polls)
 	return t
 }
 

@@ -158,3 +158,33 @@ func TestAccounts_RejectedVotesHideNoLoss(t *testing.T) {
 	w.run(tellingTime)
 	reader.toldOf(1).expectTold(lost)
 }
+
+func TestOverload_CatchingUpIsNone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 0, func(w *world) { w.network.VoteCapacity = 1000 })
+	n := w.nodes[4]
+	cast := w.vote(w.nodes[:3], 900, Window)
+	w.part([]*node{n})
+	cast = append(cast, w.vote(w.nodes[:3], 900, 13*time.Second)...)
+	w.part(nil)
+	cast = append(cast, w.vote(w.nodes[:3], 900, 2*Window)...)
+	w.run(retention)
+	if shed := n.counted("drop_vote_shed"); shed > 0 {
+		t.Errorf("it shed %d votes", shed)
+	}
+	w.expect(w.nodes, cast, 1)
+}
+
+func TestBackoff_AMinorityOfFullPeersRefusesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 0)
+	for _, n := range w.nodes[1:4] {
+		n.filter = func(m wire.Message) wire.Message {
+			if tally, ok := m.(*wire.VoteTally); ok {
+				tally.Full = !tally.Poll
+			}
+			return m
+		}
+	}
+	w.vote(w.nodes[:1], 200, retention)
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -195,6 +196,9 @@ func (o *outbox) mostUnacked() float64 {
 	if !o.goodput.congested() {
 		return most
 	}
+	if o.goodput.large { // its ack comes in one piece, and so overstates the rate
+		return 1
+	}
 	nearest := Window // the round trips of the first hops take in the modem's queue
 	for _, p := range o.members() {
 		nearest = min(nearest, p.RTT)
@@ -246,6 +250,7 @@ type goodput struct {
 	credit *credit
 	since  env.Time // the start of this period
 	bytes  int      // acked in it
+	large  bool     // the latest ack was of a large vote
 	before float64  // bytes a second that were acked in the one before
 	// misses await a sign of life from their peers. One that is dead says nothing about the uplink.
 	misses []miss
@@ -285,12 +290,23 @@ func (g *goodput) acked(j *ownJob, queueing time.Duration) {
 	if g.bytes == 0 || queueing < g.leastQueueing {
 		g.leastQueueing = queueing
 	}
-	g.bytes += wireSize(j.votes)
+	g.bytes, g.large = g.bytes+wireSize(j.votes), j.votes[0].Large()
 	g.misses = slices.DeleteFunc(g.misses, func(m miss) bool { return m.job == j })
+	if g.env.Now()-j.left > congestedBacklog+g.env.Lag() {
+		g.heldUp(j)
+	}
+}
+
+// heldUp prolongs a congestion in which a large vote's ack is late, since the next sign of it may take a Window.
+func (g *goodput) heldUp(j *ownJob) {
+	if now := g.env.Now(); j.votes[0].Large() && now < g.congestedUntil {
+		g.large, g.congestedUntil = true, max(g.congestedUntil, now+Window)
+	}
 }
 
 func (g *goodput) missed(m miss) {
 	g.measure()
+	g.heldUp(m.job)
 	g.misses = append(g.misses, m)
 }
 
@@ -342,6 +358,14 @@ func (g *goodput) pace() float64 {
 	return max(gain*max(g.mean, g.before), leastGoodput)
 }
 
+// crossing returns how long a congested uplink takes for a large vote, whose ack needs its last part. It is zero for any other.
+func (g *goodput) crossing(votes []*wire.Vote) time.Duration {
+	if !votes[0].Large() || !g.recovering() {
+		return 0
+	}
+	return uplink.Duration(wireSize(votes), g.pace())
+}
+
 // fill notes that votes wait for the limit, so that the acks now show what the uplink carries.
 func (g *goodput) fill() { g.filled = g.env.Now() }
 
@@ -390,18 +414,19 @@ func (g *goodput) measure() {
 	// Misses show late. After a burst, one lost batch would outweigh the few acks that still come.
 	losing := lost > max(g.bytes/2, leastLoss) && g.uplinkToBlame()
 	// An only relay's copies can all fit in the modem, and be late rather than lost. Every member's ack then shows the queue.
-	backedUp := g.credit.copies > 1 && g.standing && g.leastQueueing > congestedBacklog+g.env.Lag()
+	// So can large votes, whose few misses are too far apart to add up.
+	backedUp := (g.credit.copies > 1 || g.large) && g.standing && g.leastQueueing > congestedBacklog+g.env.Lag()
 	if (losing || backedUp) && g.credit.lagging() {
 		g.mean = min(g.mean, max(rate, g.before))
 		if now >= g.congestedUntil {
 			g.congestedAt = now
 		}
-		g.congestedUntil, g.shownAt = now+missMemory, now
+		g.congestedUntil, g.shownAt = max(g.congestedUntil, now+missMemory), now
 	}
 	// Only loss or delay keeps the limit. That votes wait for it says nothing of the link.
 	// Votes from before it that have yet to get out are delayed too, and stop the casts whose acks would show that.
 	if now < g.congestedUntil && (lost > 0 || g.standing || g.credit.overdue() > 0 || g.credit.owesSince(g.congestedAt)) {
-		g.congestedUntil = now + missMemory
+		g.congestedUntil = max(g.congestedUntil, now+missMemory)
 	}
 	g.since, g.bytes, g.before = now, 0, rate
 }
@@ -467,7 +492,7 @@ func (f *flights) left(j *ownJob) {
 	f.jobs = append(f.jobs, j)
 	f.tail.Stop()
 	if f.goodput.recovering() {
-		f.tail.Reset(max(j.to.RTT, f.credit.roundTrip) + f.queueing + firstHopSlack + f.env.Lag())
+		f.tail.Reset(max(j.to.RTT, f.credit.roundTrip) + f.queueing + firstHopSlack + f.env.Lag() + f.goodput.crossing(j.votes))
 	}
 }
 

@@ -105,7 +105,7 @@ func (o *outbox) hand(p *ownBatch) {
 	}
 	for _, votes := range pack(p.votes) {
 		o.relay.handoffs.start(p.firstHop, &job{
-			message: wire.VoteHandoff{Depth: depth, Gather: p.gathered, Votes: votes}, delay: slack,
+			message: wire.VoteHandoff{Depth: depth, Gather: p.gathered, Votes: votes}, delay: slack + o.goodput.crossing(votes),
 			own: &ownJob{outbox: o, votes: votes, ownBatch: p},
 		})
 	}

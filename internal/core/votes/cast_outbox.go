@@ -35,6 +35,10 @@ type custody struct {
 	ownBatch *ownBatch // in which it last went to a first hop
 	// toNeighbours says that its first try went to the neighbourhood, where nobody acks.
 	toNeighbours bool
+	// nearest is the peer that lacked the fewest of its parts, so many, when it asked at askedAt.
+	nearest *peer.Peer
+	lacks   int
+	askedAt env.Time
 	// cameBack says that another node than its first hop has sent it.
 	cameBack bool
 	// Where no peer can carry it, holders are the members that have acked it, and awaited those that have yet to.
@@ -231,6 +235,24 @@ func (o *outbox) send() {
 		o.timer.Reset(max(o.pacer.Wait(now), sendTurn/4))
 	}
 }
+
+// prefersOther notes a want for some parts of a vote, and reports whether a strained uplink is kept for a peer that lacks fewer.
+func (o *outbox) prefersOther(vote *wire.Vote, asker *peer.Peer, lacks int) bool {
+	c, now := o.votes[vote], o.env.Now()
+	if c == nil {
+		return false
+	}
+	if c.nearest != asker && c.nearest != nil && c.lacks < lacks && now-c.askedAt < joinTime {
+		return o.flights.strained()
+	}
+	if c.nearest != asker || lacks < c.lacks { // only progress renews its place
+		c.nearest, c.lacks, c.askedAt = asker, lacks, now
+	}
+	return false
+}
+
+// charge takes bytes that were sent out of turn from the uplink's share.
+func (o *outbox) charge(bytes int) { o.pacer.Book(o.env.Now(), uplink.Duration(bytes, o.rate())) }
 
 // next takes whole datagrams of votes from the queue, until they make some bytes. They all have one past, so
 // that one of them can stand for the rest. again says that they were sent before.
@@ -455,6 +477,9 @@ func (j *ownJob) queued(to *peer.Peer, left func(sent bool)) func(sent bool) {
 		left(sent)
 	}
 }
+
+// repeats reports whether an earlier copy of the votes may still be in the modem, given how many peers this handoff has gone to.
+func (j *ownJob) repeats(tries int) bool { return tries > 1 || j.ownBatch != nil && j.ownBatch.again }
 
 // rank returns the handoff's place on the uplink.
 func (j *ownJob) rank() int64 {

@@ -153,16 +153,24 @@ func (i *interest) needed() bool {
 	if i.networkBytes() > down*pushedShare { // once narrow, it needs some polls to learn the load again
 		i.crowdedUntil = now + relaySetTerm
 	}
-	room := i.hasRoom()
-	if room && (now < i.helpUntil || table.Reachable() && i.self.Top()%holdersByLot == 0 && down*fetchShare > i.networkBytes()) {
+	if i.amongBest(up) {
+		if i.serial > 0 { // it may be standing in for holders that are cut off, and is to learn what they have had when they return
+			i.helpUntil = max(i.helpUntil, now+relaySetTerm)
+		}
 		return true
 	}
+	return i.hasRoom() && (now < i.helpUntil || table.Reachable() && i.self.Top()%holdersByLot == 0 && down*fetchShare > i.networkBytes())
+}
+
+// amongBest reports whether the neighbourhood has too few holders that are better than a node with some uplink.
+func (i *interest) amongBest(up float64) bool {
+	table, room := i.relay.table, i.hasRoom()
 	speed := func(up float64) float64 { return math.Round(math.Log2(up)) }
 	own, better := speed(min(up, peer.BelievedKbit*wire.Kbit)), 0 // as its peers rank it
 	for _, p := range i.neighbours() {
 		theirs, theirRoom := speed(route.Uplink(p)), roomOf(p) == 0 || roomOf(p) >= i.networkBytes()
 		switch {
-		case !p.Reachable || !i.standingHolder(p) || room && !theirRoom:
+		case !i.standingHolder(p) || room && !theirRoom:
 		case theirRoom && !room: // a holder without room loses its own groups too, so it is the last resort
 			return false
 		case !table.Reachable() || theirs > own || theirs == own && p.ID.Top() < i.self.Top():
@@ -188,10 +196,10 @@ func (i *interest) sound(p *peer.Peer) bool {
 	return !p.Gone && !p.Unanswering(i.env.Now()) && !p.Banned(i.env.Now())
 }
 
-// standingHolder reports whether a peer is alive and takes every vote, and not only as a bridge.
+// standingHolder reports whether a peer is alive and reachable, and takes every vote, and not only as a bridge.
 func (i *interest) standingHolder(p *peer.Peer) bool {
 	known := i.peers.Find(p)
-	return (known == nil || known.groups == wire.AllGroups && !known.bridge) && i.sound(p)
+	return (known == nil || known.groups == wire.AllGroups && !known.bridge) && p.Reachable && i.sound(p)
 }
 
 // wantedGroups returns the groups that are read, or have lately been.

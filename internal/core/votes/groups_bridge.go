@@ -48,7 +48,7 @@ func (b *bridge) review(holds bool) (changed bool) {
 	case holds:
 		b.anchor = nil
 	case !slices.Contains(neighbours, b.anchor) || !i.standingHolder(b.anchor): // any will do, and each change costs messages
-		b.anchor = pick(b.env, slices.DeleteFunc(slices.Clone(neighbours), func(p *peer.Peer) bool { return !p.Reachable || !i.standingHolder(p) }), nil, pollWeight)
+		b.anchor = pick(b.env, slices.DeleteFunc(slices.Clone(neighbours), func(p *peer.Peer) bool { return !i.standingHolder(p) }), nil, pollWeight)
 	}
 	b.active = !holds && b.env.Now() < b.askedUntil && i.hasRoom() && b.hasPlace()
 	return b.anchor != anchor || b.active != active

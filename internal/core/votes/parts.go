@@ -16,7 +16,7 @@ import (
 const (
 	// The rest of a vote is asked for once no part has come for partGap. Less asks for parts that wait on their sender's uplink.
 	partGap = 25 * time.Millisecond
-	// A vote is given up, and left to recovery, after partTries wants in a row that bring nothing, or at joinTime.
+	// Up to partTries wants in a row may bring nothing. A vote is given up, and left to recovery, once no part has come for joinTime.
 	partTries, joinTime = 3, Window / 2
 	// Parts are asked for on askedShare of the downlink. One that overflows has dropped them itself, and more would take the room of its blocks.
 	askedShare = 0.1
@@ -68,6 +68,16 @@ type joiner struct {
 	// asked is charged with the parts that the node asks for, resent with those that it sends again, and resentTo with one peer's.
 	asked, resent env.Bucket
 	resentTo      peer.Slot[env.Bucket]
+	// lastResent has the bit of the last part that was sent again, for a Window.
+	lastResent map[copyAt]uint32
+	// spacing is about the longest that a peer's parts have lately been apart. Its claimed uplink takes seconds to follow a fall.
+	spacing peer.Slot[time.Duration]
+}
+
+// copyAt is one peer's copy of a vote.
+type copyAt struct {
+	peer *peer.Peer
+	vote *wire.Vote
 }
 
 // joins is one peer's votes that lack parts.
@@ -85,9 +95,11 @@ type join struct {
 	held *wire.Vote
 	// wrappings are the messages that the parts stand for.
 	wrappings []wire.Wrapping
-	began     env.Time
-	tries     int
-	timer     *env.Timer
+	// The first part came at began, and the latest new one at cameAt.
+	began, cameAt env.Time
+	latest        uint32 // its bit
+	tries         int
+	timer         *env.Timer
 }
 
 func (j *join) cost() int { return int(j.size) + joinOverhead }
@@ -106,7 +118,13 @@ func (jr *joiner) receive(from *peer.Peer, part *wire.VotePart) {
 		j.wrappings = append(j.wrappings, part.Wrapping)
 	}
 	if j.missing&bit != 0 {
+		if j.latest<<1 == bit {
+			const memory = 8
+			spacing := jr.spacing.Of(from)
+			*spacing = max(jr.env.Now()-j.cameAt, *spacing-*spacing/memory)
+		}
 		j.missing, j.parts[part.Index], j.tries = j.missing&^bit, part, 0
+		j.latest, j.cameAt = bit, jr.env.Now()
 	}
 	vote := j.held
 	if vote == nil {
@@ -121,7 +139,7 @@ func (jr *joiner) receive(from *peer.Peer, part *wire.VotePart) {
 	case vote == nil && j.missing>>part.Index == 0: // the last that was on its way
 		j.timer.Reset(0)
 	default:
-		j.timer.Reset(partGap + uplink.Duration(2*wire.MaxDatagram, route.Uplink(from)) + from.SchedDelay())
+		j.timer.Reset(partGap + 2*max(uplink.Duration(wire.MaxDatagram, route.Uplink(from)), jr.spacing.Get(from)) + from.SchedDelay())
 	}
 	if vote != nil {
 		for _, w := range j.wrappings[told:] {
@@ -199,9 +217,12 @@ func (jr *joiner) ask(from *peer.Peer, ref wire.LargeRef, j *join) {
 	case j.held != nil:
 		jr.end(from, ref)
 		return
-	case j.tries == partTries || jr.env.Now()-j.began > joinTime || from.Gone:
+	case jr.env.Now()-j.cameAt >= joinTime || jr.env.Now()-j.began > Window || from.Gone:
 		jr.env.Count("vote_joins_abandoned")
 		jr.end(from, ref)
+		return
+	case j.tries == partTries: // the parts may yet come out of the peer's modem
+		j.timer.Reset(j.cameAt + joinTime - jr.env.Now())
 		return
 	}
 	want := &wire.VotePartWant{Ref: ref, Missing: j.missing}
@@ -231,6 +252,18 @@ func (jr *joiner) resend(to *peer.Peer, want *wire.VotePartWant) {
 		return
 	}
 	missing := want.Missing & (1<<wire.PartsOf(len(vote.Data)) - 1)
+	if jr.relay.outbox.prefersOther(vote, to, bits.OnesCount32(missing)) {
+		return
+	}
+	// The modem sends in order. While the last part that the peer was sent is missing, all may wait there, so only that goes again.
+	copyOf := copyAt{to, vote}
+	last, resent := jr.lastResent[copyOf]
+	if !resent {
+		last = 1 << (wire.PartsOf(len(vote.Data)) - 1)
+	}
+	if missing&last != 0 {
+		missing = last
+	}
 	size, awaited := partsSize(missing), false
 	for _, seq := range want.Handoffs[:min(len(want.Handoffs), maxWrappings)] {
 		awaited = jr.relay.handoffs.prolong(seq, to, vote) || awaited
@@ -240,12 +273,19 @@ func (jr *joiner) resend(to *peer.Peer, want *wire.VotePartWant) {
 		jr.env.Count("drop_vote_request_limit")
 		return
 	}
+	if missing != 0 {
+		if jr.lastResent[copyOf] = 1 << (bits.Len32(missing) - 1); !resent {
+			jr.env.After(Window, func() { delete(jr.lastResent, copyOf) })
+		}
+	}
 	var parts []wire.Message
 	for ; missing != 0; missing &= missing - 1 {
 		parts = append(parts, vote.Part(wire.Wrapping{}, bits.TrailingZeros32(missing)))
 	}
 	if len(parts) > 0 {
-		jr.env.Add("vote_parts_resent", len(parts))
+		if jr.env.Add("vote_parts_resent", len(parts)); jr.relay.outbox.votes[vote] != nil {
+			jr.relay.outbox.charge(size)
+		}
 		jr.out.send(to, rankSecondTry, parts...)
 	}
 }

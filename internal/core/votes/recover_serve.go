@@ -48,12 +48,15 @@ func (s *server) admit(p *peer.Peer) *asker {
 // afford charges the bytes of an answer to a peer's share and to the node's. Own votes that are in arrears come first.
 func (s *server) afford(a *asker, bytes int) bool {
 	share := serveShare * min(1, s.outbox.goodput.limit()/s.out.up())
-	// A peer is charged double, which halves both its rate and its burst.
-	if s.outbox.inArrears() || !s.out.spendWhole(&a.bytes, share, 2*bytes) || !s.out.spendWhole(&s.bytes, share, bytes) {
-		s.env.Count("drop_vote_request_limit")
-		return false
+	switch arrears := s.outbox.inArrears(); {
+	case !arrears && !s.out.spendWhole(&a.bytes, share, 2*bytes): // a peer is charged double, which halves both its rate and its burst
+	case arrears || !s.out.spendWhole(&s.bytes, share, bytes):
+		s.outbox.relay.noteFull()
+	default:
+		return true
 	}
-	return true
+	s.env.Count("drop_vote_request_limit")
+	return false
 }
 
 // answerPoll sends the tally of the slots before end, and reports whether the poll was within its limits and came to a holder.
@@ -74,7 +77,7 @@ func (s *server) answerPoll(from *peer.Peer, poll *wire.VoteTally, end uint64) b
 		tally.Generation = uint8(s.window.ownGeneration())
 		s.reporter.vouched(tally)
 	}
-	tally.Ration = s.outbox.relay.load.rationing.report()
+	tally.Ration, tally.Full = s.outbox.relay.load.rationing.report(), s.outbox.relay.full()
 	for _, asked := range poll.Voters[:min(len(poll.Voters), askedVoters)] {
 		tally.Voters = append(tally.Voters, wire.Listing{Voter: asked.Voter, Listed: s.voterSet.lists(asked.Voter)})
 	}
@@ -181,6 +184,7 @@ func (s *server) wanted(by *peer.Peer, w *wire.VoteWant) (votes []*wire.Vote) {
 		}
 	}
 	if refused {
+		s.outbox.relay.noteFull()
 		s.env.Count("drop_vote_request_limit")
 	}
 	return votes

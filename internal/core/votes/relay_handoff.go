@@ -163,7 +163,11 @@ func (j *job) Send(to *peer.Peer, left func(bool)) {
 	}
 	m := j.message
 	m.StandIn = m.StandIn || len(j.Tried()) > 1 && j.Tried()[0].Suspect()
-	if !j.all.out.uplink.Queue(uplink.Run{To: to, Class: wire.Votes, Rank: rank, Messages: wire.AppendCut(nil, &m), Left: left}) {
+	messages := wire.AppendCut(nil, &m)
+	if j.own != nil && j.own.repeats(len(j.Tried())) { // the last part of a large vote stands for all, if the peer has them, and else draws a want
+		messages = messages[len(messages)-1:]
+	}
+	if !j.all.out.uplink.Queue(uplink.Run{To: to, Class: wire.Votes, Rank: rank, Messages: messages, Left: left}) {
 		left(false)
 	}
 }

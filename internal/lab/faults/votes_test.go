@@ -75,3 +75,9 @@ func TestVotesThatFaultsHoldUpPastTheirWindowStillSpread(t *testing.T) {
 		})
 	}
 }
+
+// Readers were not told after a voter's cut and the holders' restarts (1000, 1084, 2012), after a suspend (1045), or once they had stood
+// in for holders in a partition (3377). They were told of votes from before a group's window (1052), and two behind NAT got no bridge (3332).
+func TestRegroupedSchedules(t *testing.T) {
+	sweepList(t, named("1052vrlc", "2012vrlc", "1000vrlc", "1084vrlc", "1045vrlc", "3332vrlc", "3377vrlc"))
+}

@@ -303,6 +303,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `pulls-own-limit` | `8391f452` | [return-to-a-full-link](return-to-a-full-link.md) |
 | `pace-by-arrivals` | `a705124f` | [return-to-a-full-link](return-to-a-full-link.md) |
 | `shorter-queue-switches` | `0bbf99ad` | [pace-by-arrivals](pace-by-arrivals.md) |
+| `large-votes-same-hop`, `large-votes-stalled` | the commit that adds them, by hand | [large-votes-lost-after-an-uplink-falls](bugs/large-votes-lost-after-an-uplink-falls.md) |
 | `votes-bench` | `8f5bf1d9` | [votes-groups](votes-groups.md) |
 | `votes-groups-prototype`, and `votes-sampling-relays` on top of it | `977975b4` | [votes-groups](votes-groups.md) |
 | `overtime-under-lag` | `7df049c9` | [votes-restart](votes-restart.md) |

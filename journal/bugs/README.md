@@ -738,6 +738,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [The checker blamed a voter for refusing casts while all its peers had wrong clocks](all-peers-have-wrong-clocks.md)
 - [The example chain could stop with one validator dead and one behind](bft-deadlock.md)
 - [A brief outage held a voter's blocks back for as long as it voted](brief-outage-throttles-a-voters-blocks.md)
+- [A node took its own catching up for an overload](catching-up-is-taken-for-an-overload.md)
 - [Changing groups hid a loss from a lasting stream](changing-groups-hide-a-loss.md)
 - [After clocks stepped, readers were told of missed votes that they had had](clock-steps-count-votes-as-missed.md)
 - [No votes arrived while all clocks passed through the same time again](clocks-set-back-lose-votes.md)
@@ -749,9 +750,11 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Votes that a stream never carries took up its backlog](early-votes-fill-backlog.md)
 - [A loud voter loses votes when its uplink falls to a twentieth](fall-to-a-twentieth.md)
 - [A restarted voter's first votes are lost after clocks are set back (open)](first-votes-in-a-spent-lap.md)
+- [Full uplinks of the relays lost accepted votes](full-uplinks-lose-accepted-votes.md)
 - [A reader of one group was slow for other groups' votes](group-reader-is-slow-for-others-votes.md)
 - [One vote that came late is reported as lost, again and again, by every node](hearsay-counts-a-lost-vote-for-ever.md)
 - [Large vote extensions halted a chain](large-extensions-halt-the-chain.md)
+- [Large votes were lost long after an uplink fell](large-votes-lost-after-an-uplink-falls.md)
 - [5,000 votes of 1 KB a second do not reach a node on 50 Mbit/s (open: they do not fit)](large-votes-on-fifty-mbit.md)
 - [The last sentry refuses some casts, and counts votes that every live node got](last-sentry-refuses-and-overcounts.md)
 - [The votes of a voter that was listed late were counted twice](late-listed-voter-counted-twice.md)
@@ -770,6 +773,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A paused voter's last votes were lost in silence](paused-voter-loses-votes-untold.md)
 - [Restarted nodes never got some votes of their window](quick-restarts.md)
 - [A voter refused casts for seconds after its downlink had recovered](recovered-downlink-unmeasured.md)
+- [Schedules that change groups found six more faults](regrouped-schedules-find-silent-losses.md)
 - [A stream that took up a group again lacked its window](regrouped-stream-loses-its-window.md)
 - [Rejected votes hid lost ones from a reader of groups](rejected-votes-hide-lost-ones.md)
 - [A node that restarted in a storm missed votes of its window, and did not count them](restart-in-a-storm.md)

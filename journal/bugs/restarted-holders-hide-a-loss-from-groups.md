@@ -12,7 +12,7 @@ A holder answered `Uncounted` for any period before its start, also for one whos
 
 ## Fix
 
-A voter marks a period in which it gave up votes, and the mark travels with the census. A holder that forwards such a period answers that it lacks votes, so readers report `unknown`.
+A voter marks a period in which nobody fetched the votes that it gave up, and the mark travels with the census. A holder that forwards such a period answers that it lacks votes, so readers report `unknown`.
 
 Answering so for every forwarded period would be wrong: a voter forwards all its periods once it has outlived its holders, so each rolling restart would give false reports.
 

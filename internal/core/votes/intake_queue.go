@@ -451,7 +451,8 @@ func (in *intake) countLosses() {
 	for which := range rejudge {
 		for i := range in.queues[which].entries {
 			e := &in.queues[which].entries[i]
-			if !e.counted && e.stage <= verified && e.vote.Time>>slotBits < end && in.window.find(e.vote) == nil && !in.window.overdue(e.vote, wall) {
+			sought := which == fetched && in.window.overdue(e.vote, wall) // the counts of its slot have found it
+			if !e.counted && e.stage <= verified && e.vote.Time>>slotBits < end && in.window.find(e.vote) == nil && !sought {
 				in.drop(e, "drop_vote_no_time", wall)
 			}
 		}

@@ -139,6 +139,22 @@ func TestANodeThatVerifiesFewerVotesThanAreCastLosesNone(t *testing.T) {
 	n.expectToldAndDelivered(cast)
 }
 
+// Its lag makes it owed the slots whose votes wait for its processor.
+func TestCounters_VotesThatWaitInOwedSlotsAreCountedInTime(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 0)
+	w.run(2 * Window)
+	n := w.nodes[3]
+	n.lag(700 * time.Millisecond)
+	n.takes = map[env.Work]time.Duration{env.VerifyVotes: 2 * time.Second, env.VerifyBackground: 2 * time.Second}
+	cast := w.vote(w.nodes[:3], 900, 20*time.Second)
+	w.vote(w.nodes[:3], 900, 9*time.Second)
+	// The batch that a worker has is counted when it comes back.
+	if uncounted := n.lacks(cast) - n.countedLost() - n.counted("drop_vote_no_time"); uncounted > maxBatch {
+		t.Errorf("%d votes that it lacks are in no counter", uncounted)
+	}
+}
+
 // The counting waits for the processor like all else.
 func TestANodeThatIsSecondsBehindCountsWhatItLacksInTime(t *testing.T) {
 	knownbug.Expect(t, "are in no counter")

@@ -14,13 +14,16 @@ const (
 	owedPoll = 100 * time.Millisecond
 	// owedPatience is how long a write of the record can hold up casts. Votes must go on beside a disk that hangs.
 	owedPatience = 20 * time.Millisecond
+	// A voter syncs that it may vote for votingTerm more, whenever half of that is over. No cast waits for it.
+	// A longer term takes fewer syncs, and has streams told of a longer time after a power loss.
+	votingTerm = 10 * time.Second
 )
 
 // owed keeps on disk how many accepted votes have yet to get out. If they die with the process, the next run counts them.
 // The number is changed only on the event loop, so that an older one never replaces a newer.
 type owed struct {
-	// changed and rose each hold a token after a change: one for the writer, and one for the poller.
-	changed, rose chan struct{}
+	// changed and rose each hold a token after a change: one for the writer, and one for the poller. cast holds one after a cast.
+	changed, rose, cast chan struct{}
 
 	mu    sync.Mutex
 	votes int
@@ -36,6 +39,11 @@ func (n *Node) countOwed() {
 	o, log := &n.ballots.owed, n.config.Logger
 	o.changed = make(chan struct{}, 1)
 	o.rose = make(chan struct{}, 1)
+	o.cast = make(chan struct{}, 1)
+	if until, lost := datadir.VotingUntilPowerLoss(n.config.DataDir); lost {
+		n.core.Votes.InheritPowerLoss(until.Add(-votingTerm-VoteWindow), until)
+	}
+	_ = datadir.RemoveVoting(n.config.DataDir) // at worst streams are told again
 	left, err := datadir.Owed(n.config.DataDir)
 	if err == nil && datadir.WasRunning(n.config.DataDir) {
 		err = errors.New("it crashed, lost power or stopped with votes owed")
@@ -57,6 +65,7 @@ func (o *owed) raise(votes int) <-chan struct{} {
 	defer o.mu.Unlock()
 	o.change(max(votes, o.votes))
 	signal(o.rose)
+	signal(o.cast)
 	return o.written
 }
 
@@ -130,6 +139,27 @@ func (n *Node) writeOwed() {
 		if err != nil && !warned {
 			warned = true
 			n.config.Logger.Warn("votes that a crash loses may not be counted", "error", err)
+		}
+	}
+}
+
+// writeVoting keeps on disk until when the node votes, until its life ends.
+func (n *Node) writeVoting() {
+	var until time.Time
+	for warned := false; ; {
+		select {
+		case <-n.ballots.owed.cast:
+		case <-n.life.Done():
+			return
+		}
+		now := time.Now().Round(0) // by the wall clock, as the votes' times
+		if left := until.Sub(now); left > votingTerm/2 && left <= votingTerm {
+			continue
+		}
+		until = now.Add(votingTerm)
+		if err := datadir.SetVotingUntil(n.config.DataDir, until); err != nil && !warned {
+			warned = true
+			n.config.Logger.Warn("streams may not be told of votes that a power loss takes", "error", err)
 		}
 	}
 }

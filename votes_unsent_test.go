@@ -3,9 +3,11 @@ package larkcast_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
@@ -74,6 +76,39 @@ func TestOnlyAfterAnUncleanStopTheNumberOfOwedVotesIsUnknown(t *testing.T) {
 			must(t, voter.Close())
 		}
 	})
+}
+
+// A kill leaves the unsynced record, whose count goes into the voter's own counters.
+func TestPowerLoss_StreamsAreToldOfAVotersLastSeconds(t *testing.T) {
+	t.Parallel()
+	for _, powerLoss := range []bool{false, true} {
+		nodetest.Virtual(t, func(t *testing.T) {
+			members := nodetest.Running(t, 3)
+			voter, dir := members[0], members[0].Config.DataDir
+			streams := []*larkcast.VoteStream{members[1].Votes(), members[2].OpenVotes(larkcast.VoteOptions{Groups: []byte{1}})}
+			time.Sleep(30 * time.Second)
+			voter.Muted.Store(true)
+			castAt := time.Now()
+			must(t, voter.Vote([]byte{1}))
+			must(t, voter.Close())
+			if voter.Muted.Store(false); powerLoss {
+				must(t, datadir.RemoveOwed(dir))
+			}
+			voter.Start()
+			time.Sleep(time.Minute)
+			must(t, voter.Vote([]byte{1}))
+			for _, stream := range streams {
+				var events larkcast.VoteEvents
+				must(t, stream.Read(nodetest.Context(t), &events))
+				told := slices.ContainsFunc(events.Missed, func(m larkcast.MissedVotes) bool {
+					return m.Cause == larkcast.MissedUnknown && !m.From.After(castAt) && !m.To.Before(castAt)
+				})
+				if told != powerLoss || slices.ContainsFunc(events.Missed, func(m larkcast.MissedVotes) bool { return m.Count > 0 }) {
+					t.Errorf("power loss is %v, and a stream was told %+v", powerLoss, events.Missed)
+				}
+			}
+		})
+	}
 }
 
 func TestADamagedRecordOfOwedVotesStopsNothing(t *testing.T) {

@@ -53,6 +53,8 @@ type losses struct {
 	dropped dropped
 	// unsettled is the first slot that was open, or had votes in a queue, at the last expiry.
 	unsettled uint64
+	// unmarked is the periods in which the last run lost its power, until they are marked in the census.
+	unmarked []uint64
 	// startUnheard says that no poll was answered in the first Window, and startForgotten that none was while peers
 	// kept the Window before the start. They then have only totals of that time.
 	startUnheard, startForgotten bool
@@ -432,8 +434,11 @@ func (l *losses) merge(period uint64, counts []wire.VoterCount) *sheet {
 	}
 	s := census.sheet(period)
 	for _, theirs := range counts {
-		if l.voterSet.lists(theirs.Voter) {
+		switch {
+		case l.voterSet.lists(theirs.Voter):
 			census.merge(s, theirs)
+		case theirs.Voter == unknownVoter && census.mark(s) && ended:
+			l.reporter.report(Loss{Kind: Unknown, From: timeOfPeriod(period), To: timeOfPeriod(period+1) - 1})
 		}
 	}
 	if ended {
@@ -481,6 +486,7 @@ func (l *losses) expire(waiting func(end uint64) map[uint64]idSet, firstQueued u
 		}
 		l.startUnheard, l.startForgotten = true, w.oldestKept() > before(w.heldStart(), Window)>>slotBits
 	}
+	l.markInherited()
 	l.window.forwarded.keep(l.forwards)
 	l.reporter.flush(firstQueued)
 	if !l.window.narrow() {

@@ -427,7 +427,9 @@ func (f *forwarded) show(poll *wire.VoteTally, first uint64) {
 	for period := first; period < first+pollPeriods && f.sheet(period).digest != 0; period++ {
 		s, votes := f.sheet(period), uint64(0)
 		for _, r := range s.rows {
-			votes += uint64(r.cast)
+			if r.voter != unknownVoter {
+				votes += uint64(r.cast)
+			}
 		}
 		poll.Periods, poll.Digests = append(poll.Periods, uint32(min(votes, math.MaxUint32))), append(poll.Digests, s.digest)
 	}

@@ -31,6 +31,7 @@ const (
 	ListedFile      = "listed"
 	RatesFile       = "rates"
 	OwedFile        = "votes.owed"
+	VotingFile      = "votes.until"
 	TopicsFile      = "topics.txt"
 	RunningFile     = "running"
 	NetworkFile     = "network"

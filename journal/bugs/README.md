@@ -766,11 +766,13 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A member that reached no holder lost all votes in silence](member-reaches-no-holder.md)
 - [`VoteStream.Next` showed a loss of unknown size as none](next-shows-a-loss-as-none.md)
 - [A node that had been cut off delivered votes that were up to 20 s old](old-votes-after-a-partition.md)
+- [Votes that waited for the processor in an owed slot were in no counter](owed-votes-counted-late.md)
 - [A voter counted its own votes as vote_never_came](own-votes-never-came.md)
 - [After a partition, neither side counted the other's votes](partition-votes-uncounted.md)
 - [A passed vote that came before its height was lost](passed-vote-outruns-its-height.md)
 - [A paused node counted nine times the votes that it lacked](paused-node-counts-copies.md)
 - [A paused voter's last votes were lost in silence](paused-voter-loses-votes-untold.md)
+- [Nobody was told of the votes that died with their voter's power](power-loss-hides-a-voters-last-votes.md)
 - [Restarted nodes never got some votes of their window](quick-restarts.md)
 - [A voter refused casts for seconds after its downlink had recovered](recovered-downlink-unmeasured.md)
 - [Schedules that change groups found six more faults](regrouped-schedules-find-silent-losses.md)

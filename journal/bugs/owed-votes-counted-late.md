@@ -1,0 +1,28 @@
+# Votes that waited for the processor in an owed slot were in no counter
+
+**Found by** the lab's storms.
+
+## How it showed
+
+In storms on full machines, nodes that were killed while seconds behind lacked votes that no counter showed after 8 s. `977975b4` had counted them.
+
+## Cause
+
+A queued vote is counted as dropped at 8 s, unless its slot is owed: a vote that is fetched so late has been counted already. That test also spared the votes that the push had brought in time.
+In `977975b4` slots were owed only at a start, on jammed links and under a long lag. Since `dfdd41a6` any counted loss makes its slots owed, so a node that is behind spared most of its queue.
+
+In the votes' test world, a node that verifies 512 of 900 votes a second had 9,609 uncounted votes after 40 s with a lag of 0.7 s, and about 700 with none.
+
+## Fix
+
+Only fetched votes are spared. The uncounted ones are then at most the batch that a worker has.
+
+## Test
+
+`TestCounters_VotesThatWaitInOwedSlotsAreCountedInTime` failed without the fix.
+
+`TestANodeThatIsSecondsBehindCountsWhatItLacksInTime` shows another cause and is still marked. That node runs once in 6 s, and can count nothing between its turns.
+
+## Cost
+
+`drop_vote_no_time` and `votes_regained` both rise more on such a node.

@@ -23,3 +23,17 @@ Bridges announce themselves, so a neighbourhood can keep them to four without a 
 A holder's death looks like a rift to whoever notices it first. So the narrow node must have heard its anchor in the last 1.5 s, and otherwise pings it.
 
 Two sets of holders whose common peers all lack the room stay apart, as in a partition.
+
+## What this round's fixes of votes cost
+
+Simulated with 200 nodes for 15 s, `dfdd41a6` beside the fixed code, seeds 1 to 3.
+
+| run | `dfdd41a6` | now |
+| --- | --- | --- |
+| `larkspur`, votes' p95 in s | 0.424, 0.424, 0.412 | the same |
+| `rounds`, a round's median in s | 0.551, 0.567, 0.542 | the same |
+| 2,000 votes a second, a tenth of the nodes read all: p95 in s | 0.464, 0.468, 0.444 | 0.464, 0.472, 0.436 |
+| The same, CPU for each node and block in ms | 26.1, 27.8, 27.4 | 26.1, 27.9, 27.0 |
+| The same, sends a second | 39.0, 41.6, 40.9 | 38.9, 42.0, 40.1 |
+
+The simulator charges for packets and signatures, and not for the look at the neighbours' anchors in each round of polls.

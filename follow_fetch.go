@@ -2,6 +2,7 @@ package larkcast
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -128,6 +129,8 @@ func (n *Node) whyLacking(id BlockID, why chain.Absence) error {
 	switch why {
 	case chain.NotReady:
 		return n.readiness()
+	case chain.Surveying:
+		return fmt.Errorf("%w: it is asking the trusted nodes for later blocks of this key", ErrNotReady)
 	case chain.Fetching, chain.Skipped:
 		return ErrUnavailable
 	case chain.OtherHash:

@@ -300,3 +300,18 @@ func TestRetry_OnlyTheNodeOfTheFirstTryMakesTheBlock(t *testing.T) {
 		}
 	})
 }
+
+func TestLostDisk_ReadAboveTheHeadIsNotReady(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 6)
+		net.Network.Confirmations = 2
+		net.Trust(net.Members[1:]...)
+		m := net.StartAll()[0]
+		m.MustPublish([]byte("one"))
+		must(t, errors.Join(net.Members[4].Close(), net.Members[5].Close()))
+		m.LoseBlocks()
+		_, err := m.Fetch(larkcast.BlockID{Producer: m.Key(), Seq: 2})
+		wantError(t, err, larkcast.ErrNotReady)
+	})
+}

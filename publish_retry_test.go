@@ -133,7 +133,9 @@ func TestOfConcurrentCallsWithTheSameBytesOneMakesABlock(t *testing.T) {
 			all.Go(func() {
 				id, err := u.producer.PublishDraft(nodetest.Context(t), draftOf("pay"))
 				if errors.Is(err, larkcast.ErrAmbiguous) {
-					u.peer.Muted.Store(refused.Add(1) < calls-1)
+					if refused.Add(1) == calls-1 {
+						u.peer.Muted.Store(false)
+					}
 				} else if err != nil || id.Seq != 1 {
 					t.Errorf("block %d: %v", id.Seq, err)
 				}

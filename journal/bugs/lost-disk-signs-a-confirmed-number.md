@@ -12,6 +12,8 @@ The same question works through sentries, and `dfdd41a6` answers it. Meanwhile a
 
 The hold needs no record: the store already says whether it made the latest block, so it outlives a restart and going back. Counting the start's own answers was the other option. It would have missed a running standby, and validators have those answers only during a start.
 
+The fix had a bug of its own, which a run with faults on real processes found. Such a read asked the node why it was not ready, got no error, and panicked in its handler. `TestLostDisk_ReadAboveTheHeadIsNotReady` shows that.
+
 **Cost.** One round trip before the first block after a restore or a failover. With two of five down, that block needs `force-ready`, again after a restart that comes before it. The CometBFT connector does so by itself, after 5 s. Votes never wait.
 
 **Left.** A key that no answer knows, as before its first block has spread, and an old disk of which no peer shows a later header, still need a guard. So do networks that need fewer than two trusted receipts.

@@ -54,7 +54,7 @@ func TestLostDisk_SignsOnceAllButOneTrustedNodeAnswer(t *testing.T) {
 			if p := producer.offer(w.body(100), 0); !w.clock.RunUntil(10*time.Second, func() bool { return p.Err != nil }) || !errors.Is(p.Err, chain.ErrNotReady) {
 				t.Fatalf("behind a sentry %v: the publish gave %+v", hidden, p)
 			}
-			if why := producer.Explain(store.Position{Producer: producer.key, Seq: 2}); why != chain.NotReady {
+			if why := producer.Explain(store.Position{Producer: producer.key, Seq: 2}); why != chain.Surveying {
 				t.Errorf("the confirmed block is absent with the cause %v", why)
 			}
 			if held := producer.Status().Held; len(held) != 1 || held[0].Why != publish.TrustedSilent {

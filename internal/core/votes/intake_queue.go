@@ -82,6 +82,8 @@ type verification struct {
 	genuine            []bool          // by entry
 	verdicts           []judge.Verdict // by entry
 	askers             []func()        // to call when it is done
+	// took is how long the last two jobs did. One alone may have been held up by a pause.
+	took [2]time.Duration
 }
 
 // newVerification needs no secret for its set. A batch is so small that votes which all fell on one place
@@ -301,7 +303,7 @@ func (in *intake) startBatch() {
 		return
 	}
 	b.running = true
-	in.env.Start(env.Job{Work: env.VerifyVotes, Units: b.unverified, Done: in.finish, Run: func() {
+	in.env.Start(env.Job{Work: env.VerifyVotes, Units: b.unverified, Done: in.timed(b, in.finish), Run: func() {
 		b.verify(suite, domain)
 		if judge != nil {
 			b.judge(judge)
@@ -309,11 +311,23 @@ func (in *intake) startBatch() {
 	}})
 }
 
+// timed returns what ends a batch's job that starts now.
+func (in *intake) timed(b *verification, done func()) func() {
+	began := in.env.Now()
+	return func() {
+		b.took = [2]time.Duration{in.env.Now() - began, b.took[0]}
+		done()
+	}
+}
+
 // drain moves a queue's entries to a batch, as far as they fit and still need it. Of several copies of
 // a vote only one goes in. The others wait, and need no verification if that one was genuine.
 func (in *intake) drain(q *queue, b *verification) {
 	now, wall := in.env.Now(), in.window.now()
-	looked, copies := 0, 0
+	looked, copies, takes := 0, 0, time.Duration(0)
+	if len(q.entries) > maxBatch { // a vote that would expire in the batch takes the place of one that would not
+		takes = min(b.took[0], b.took[1])
+	}
 	in.voterSet.prefetchLimits(q.entries[:min(len(q.entries), maxBatch)])
 	for ; looked < len(q.entries) && b.weight < maxBatch; looked++ {
 		e := q.entries[looked]
@@ -323,7 +337,7 @@ func (in *intake) drain(q *queue, b *verification) {
 			continue
 		}
 		q.bytes -= len(e.vote.Data)
-		if e.stage > verified || in.stillWanted(&e, wall) {
+		if e.stage > verified || in.stillWanted(&e, wall, takes) {
 			b.add(e)
 		}
 	}
@@ -335,15 +349,15 @@ func (in *intake) drain(q *queue, b *verification) {
 	}
 }
 
-// stillWanted looks again at an entry that is not in the window, before it is verified or judged.
-func (in *intake) stillWanted(e *entry, wall uint64) bool {
+// stillWanted looks again at an entry that is not in the window, before a job that takes some time verifies or judges it.
+func (in *intake) stillWanted(e *entry, wall uint64, takes time.Duration) bool {
 	var cause env.Counter
 	switch known := in.window.find(e.vote); {
 	case known != nil:
 		return in.repeated(e, known)
 	case in.banned(e.from, &e.vote.Voter):
 		cause = "drop_vote_banned_sender"
-	case !in.mayAdd(e, wall):
+	case !in.mayAdd(e, wall, takes):
 		cause = "drop_vote_no_time"
 	default:
 		cause = in.charge(e, wall, true)
@@ -377,7 +391,7 @@ func (in *intake) finish() {
 // a batch must really have stalled, and blocks must be in time again.
 func (in *intake) backgroundStalled() bool {
 	y := &in.load.yielder
-	return in.load.rate < stormRate && (in.env.Now() >= y.overrunEnds || in.backgroundTook > minResume && !y.blocksSlow())
+	return in.load.rate < stormRate && (in.env.Now() >= y.overrunEnds || in.background.took[0] > minResume && !y.blocksSlow())
 }
 
 // startBackground has the signatures of the background batch verified at low priority. All else is left to an
@@ -389,12 +403,7 @@ func (in *intake) startBackground() {
 	}
 	b.running = true
 	suite, domain := in.suite, in.voterSet.domain
-	began := in.env.Now()
-	done := func() {
-		in.backgroundTook = in.env.Now() - began
-		in.finishBackground()
-	}
-	in.env.Start(env.Job{Work: env.VerifyBackground, Units: b.unverified, Done: done, Run: func() {
+	in.env.Start(env.Job{Work: env.VerifyBackground, Units: b.unverified, Done: in.timed(b, in.finishBackground), Run: func() {
 		b.verify(suite, domain)
 	}})
 }
@@ -430,8 +439,11 @@ const (
 	maxBacklogged, maxBackloggedBytes = 96 << 10, 40 << 20
 )
 
-// mayAdd reports whether a vote that has waited can still enter the window.
-func (in *intake) mayAdd(e *entry, wall uint64) bool {
+// mayAdd reports whether a vote that has waited can still enter the window, after a job that takes some time.
+func (in *intake) mayAdd(e *entry, wall uint64, takes time.Duration) bool {
+	if takes > settledGrace-queuedGrace && e.vote.Time < before(wall, max(Window+settledGrace-takes, Window)) {
+		return false
+	}
 	if e.stage == unverified {
 		return in.window.open(e.vote, wall, queuedGrace)
 	}

@@ -139,6 +139,19 @@ func TestANodeThatVerifiesFewerVotesThanAreCastLosesNone(t *testing.T) {
 	n.expectToldAndDelivered(cast)
 }
 
+// A batch takes 8 s, so a vote that is over 11 s old when its turn comes would expire while it is verified.
+func TestBacklog_NoVoteIsVerifiedInVain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 0)
+	n := w.nodes[3]
+	n.takes = map[env.Work]time.Duration{env.VerifyVotes: maxBatch * time.Second / 128}
+	cast, _ := w.votePatiently(w.nodes[:1], 300, retention)
+	w.run(2 * retention)
+	if got := len(cast) - n.lacks(cast); got < n.checked*9/10 || got < 3*maxBatch*9/10 {
+		t.Errorf("it verified %d votes, and delivered %d", n.checked, got)
+	}
+}
+
 // Its lag makes it owed the slots whose votes wait for its processor.
 func TestCounters_VotesThatWaitInOwedSlotsAreCountedInTime(t *testing.T) {
 	t.Parallel()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -129,9 +130,45 @@ func TestAccounts_RestartedHoldersHideNoLossAndInventNone(t *testing.T) {
 	}
 }
 
-// All nodes have the same judge. The reader alone is sent two votes that it rejects, and alone goes without two sound ones.
+// Each voter has seen its votes get out, and forwards counts that do not say of which group they were.
+func TestAccounts_APartitionThatOutlastsAllHoldersIsReported(t *testing.T) {
+	knownbug.Expect(t, "no report covers")
+	w := newWorld(t, 24, 0)
+	for i, n := range w.nodes {
+		n.do(func() { n.Read(i%12 < 5, wire.GroupsOf(1)) })
+	}
+	w.run(retention + Window)
+	near, far := w.nodes[:12], w.nodes[12:]
+	w.part(near)
+	w.run(2 * retention)
+	readers := slices.DeleteFunc(slices.Clone(far), func(n *node) bool { return !n.window.narrow() })
+	voter := near[slices.IndexFunc(near, func(n *node) bool { return n.window.narrow() })]
+	cast := w.voteInGroups(time.Second, voter)
+	w.run(2 * tellingTime)
+	for _, n := range w.nodes {
+		if n != voter && !slices.Contains(readers, n) {
+			n.restart()
+		}
+	}
+	w.part(nil)
+	w.run(2 * tellingTime)
+	readers[0].toldOf(1).expectTold(cast[1])
+}
+
 func TestAccounts_RejectedVotesHideNoLoss(t *testing.T) {
 	t.Parallel()
+	rejectAndLose(t, 1)
+}
+
+// A census has counts and no sums, so this looks just like a peer that has no judge.
+func TestCensus_RejectedVotesHideNoLossOfTheSameKey(t *testing.T) {
+	knownbug.Expect(t, "no report covers")
+	rejectAndLose(t)
+}
+
+// rejectAndLose gives all nodes the same judge. A reader of some groups, or of all, alone is sent two votes that it rejects,
+// and alone goes without two sound ones.
+func rejectAndLose(t *testing.T, groups ...byte) {
 	w := newWorld(t, 6, 0, func(w *world) {
 		for _, n := range w.nodes {
 			n.judge = func(v *wire.Vote) judge.Verdict {
@@ -143,7 +180,7 @@ func TestAccounts_RejectedVotesHideNoLoss(t *testing.T) {
 		}
 	})
 	reader, voter, others := w.nodes[0], w.nodes[1], w.nodes[2:]
-	reader.read(1)
+	reader.do(func() { reader.Read(len(groups) == 0, wire.GroupsOf(groups...)) })
 	w.run(retention)
 	lost := []string{"\x01+a", "\x01+b"}
 	for _, n := range w.nodes {
@@ -156,7 +193,7 @@ func TestAccounts_RejectedVotesHideNoLoss(t *testing.T) {
 		}
 	}
 	w.run(tellingTime)
-	reader.toldOf(1).expectTold(lost)
+	reader.toldOf(groups...).expectTold(lost)
 }
 
 func TestOverload_CatchingUpIsNone(t *testing.T) {
@@ -187,4 +224,22 @@ func TestBackoff_AMinorityOfFullPeersRefusesNothing(t *testing.T) {
 		}
 	}
 	w.vote(w.nodes[:1], 200, retention)
+}
+
+// The pushes of a pause wait in the socket and come too late. The node fetches those votes afterwards, as a holder by then.
+func TestAccounts_TheCensusCountsNoDropFromBeforeItBegan(t *testing.T) {
+	t.Parallel()
+	w, narrow, holders := narrowWorld(t)
+	n := narrow[1]
+	w.part([]*node{n})
+	late := narrow[0].sign("\x01late", n.wall())
+	holders[0].hear(narrow[0], &wire.VoteHandoff{Votes: []*wire.Vote{late}})
+	w.run(3 * Window)
+	w.part(nil)
+	n.hear(holders[0], batch(late))
+	n.do(func() { n.Read(true, wire.GroupsOf(1)) })
+	w.run(tellingTime)
+	if w.expect([]*node{n}, []string{"\x01late"}, 1); n.missed+n.missedEarly > 0 {
+		t.Errorf("no vote is lost, and it reported %+v", n.reports)
+	}
 }

@@ -172,7 +172,8 @@ func (l *losses) drop(vote *wire.Vote, cause env.Counter, wall uint64) {
 	case unlisted || l.window.unowed(vote):
 	case vote.Time > wall: // a clock is wrong
 		l.reporter.gone(Lost, vote, false, ByVote)
-	default: // the same, unless peers could still have had the vote at the node's start. The accounts find it too.
+	case vote.Time >= l.window.start() && (l.window.narrow() || vote.Time < before(l.window.heldStart(), Window)): // that time is the accounts' alone
+	default: // a clock is wrong, unless peers could still have had the vote at the node's start. The accounts find it too.
 		l.reporter.gone(Lost, vote, vote.Time < l.window.heldStart() && vote.Time > before(l.window.heldStart(), retention), ByCensus)
 	}
 	if cause == "drop_vote_outside_window" && vote.Time < wall && !l.window.mayHaveForgotten(vote) {

@@ -808,6 +808,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Votes that died with their voter were in no counter](votes-die-with-voter.md)
 - [Votes that passed while a node was paused or cut off were in no counter](votes-missed-while-away.md)
 - [Votes that a node and its only peer both missed are not counted at that node](votes-missed-with-only-peer-uncounted.md)
+- [A node that was far behind verified votes that then expired](votes-verified-in-vain.md)
 - [A replayed window held votes over 20 s old](window-replays-votes-over-20-s-old.md)
 - [A node with a wrong clock dropped every vote, and told no reader](wrong-clock-drops-votes-silently.md)
 

@@ -12,7 +12,7 @@ Credit looked at the voter's own uplink, at acks and at an echo, and rationing o
 
 ## Fix
 
-Answers to polls say whether a node is full. A voter halves its loud keys' rate while over two thirds are, and regains it slowly. The acceptance script then lost none of 130,000 votes.
+Answers to polls say whether a node is full. A voter halves its loud keys' rate while over two thirds are, and regains it slowly. The acceptance script then lost none of 83,000 votes.
 
 Simulated, in six networks of 8 to 16 nodes at 4 or 8 Mbit/s, with two seeds each:
 
@@ -33,6 +33,6 @@ A refusal for one peer's share does not count, since one node's restart would th
 
 ## Cost
 
-Such a network accepts fewer votes: 65% in the script, where it took nearly all. The limit needs 35 s to double. One optional byte in a tally; peers of `dfdd41a6` count as not full.
+Such a network accepts fewer votes: 43% in the script, where it took nearly all. A cut to 70% accepted 65% there and lost none, but failed on slower links. The limit needs 35 s to double. One optional byte in a tally; peers of `dfdd41a6` count as not full.
 
 Still open: eight relays that all vote, at twice what fits from the first moment, lose 4 to 9% (`TestBackoff_ASuddenLoadFromEveryRelayLosesNoVote`). It was a third.

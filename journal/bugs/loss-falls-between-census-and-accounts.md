@@ -15,10 +15,11 @@ The census reported to streams of all votes, and the accounts to streams of grou
 Each stream has one account. It takes a loss from either source if it has read those groups since, or is of the window and began after the loss. Its count for a period is the greater of the two sources'. A vote that the node has seen is reported once, with its group.
 
 The reverse change had the same hole while a third stream read all votes, and estimates were doubled like the exact count.
+The census also reported the late pushes of a pause from before it began, which the node then fetched.
 
 ## Test
 
-`TestMissed_AChangeOfGroupsHidesNoLossAndDoublesNone` and `TestDeferred_AVoteIsReportedOnce`.
+`TestMissed_AChangeOfGroupsHidesNoLossAndDoublesNone` and `TestDeferred_AVoteIsReportedOnce`. `TestAccounts_TheCensusCountsNoDropFromBeforeItBegan` failed without the last part.
 
 ## Cost
 

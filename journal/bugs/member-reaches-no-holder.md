@@ -16,7 +16,7 @@ A narrow node names a holder, and becomes a bridge for a peer that cannot reach 
 
 ## Test
 
-`TestBridge_JoinsMembersThatReachOnlyNarrowPeers` and `TestBridge_CastsAreRefusedIfNoPeerHasRoom` failed without the fix. `TestBridge_AStrangerMakesFewPeersHold` holds the bound.
+`TestBridge_JoinsMembersThatReachOnlyNarrowPeers` and `TestBridge_CastsAreRefusedIfNoPeerHasRoom` failed without the fix. `TestBridge_AStrangerMakesFewPeersHold` holds the bound. The acceptance script passes with IPv6, with the cut, and in a copy with the member on TCP.
 
 ## Cost
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-The first 700 schedules with `-regroups`, on code with the fixes for the testers' cases. With the votes' core of `dfdd41a6`, over a fifth of the seeds 1000 to 1059 fail.
+The first 700 schedules with `-regroups`, on code with the fixes for the testers' cases. With the votes' core of `dfdd41a6`, 13 of the seeds 1000 to 1059 fail.
 
 ## Cause
 

@@ -22,4 +22,4 @@ The node keeps the sum of the rejected votes. A holder agrees only if its sum is
 
 Where judges disagree on some votes of a period and agree on others, a reader of groups can be told `unknown` without a loss.
 
-A census has no sums. So for a stream of all votes, a key's rejected votes can still hide as many lost ones of the same key and period.
+A census has no sums. So for a stream of all votes, a key's rejected votes can still hide as many lost ones of the same key and period (`TestCensus_RejectedVotesHideNoLossOfTheSameKey`, marked as open).

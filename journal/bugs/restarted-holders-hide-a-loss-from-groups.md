@@ -26,4 +26,4 @@ A voter also took a peer that had been narrow in between for a witness of that t
 
 One optional byte in a VoteCensus. Voters and holders of `dfdd41a6` do not pass the mark on.
 
-One case is left: the votes were acked by holders on the voter's side of a partition, and every holder of both sides restarts before it ends. The voter then has no sign of a loss, and a census does not say of which group a vote was.
+One case is left: the votes were acked by holders on the voter's side of a partition, and every holder of both sides restarts before it ends. The voter then has no sign of a loss, and a census does not say of which group a vote was. `TestAccounts_APartitionThatOutlastsAllHoldersIsReported` is marked as open. Counts by voter and group would close it, and have not been tried.

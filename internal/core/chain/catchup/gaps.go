@@ -517,5 +517,8 @@ func (gs *Gaps) heldUpHere(l *log.Log, s *gapSearch) bool {
 	if wants, _ := gs.wants.Between(l, s.hole.First, s.hole.First); len(wants) > 0 {
 		return !slices.ContainsFunc(wants, func(w *Want) bool { return !w.Deferred || now-w.Noted < log.GoneAfter })
 	}
+	if gs.wants.SoughtInVain(l, s.hole.First, 0) {
+		return false // peers have only the header, and to yield would begin the wait for the body again
+	}
 	return now-s.began >= log.GoneAfter && slices.ContainsFunc(s.inquiries, func(q *inquiry) bool { return q.reply == holds && !gs.wants.FailedToDeliver(l, q.peer) })
 }

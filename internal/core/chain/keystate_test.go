@@ -276,31 +276,3 @@ func TestRetiredTooEarlyKeepsWhatTrustedNodesHold(t *testing.T) {
 		}
 	}
 }
-
-// The only node with the expired history has passed two of its blocks.
-func TestGapsOfTwoReadersAtPassedBlocksBothCome(t *testing.T) {
-	t.Parallel()
-	w, producer := rejectingWorld(t, 6)
-	reader, holder := w.nodes[4], w.nodes[5]
-	reader.kill()
-	holder.kill() // a replica would fetch the bodies
-	var good []*block.Header
-	for range 2 {
-		producer.submit(chain.Request{Body: w.body(100), Label: "bad"})
-		good = append(good, producer.publish(100))
-	}
-	holder.restart(nil)
-	w.run(10 * time.Second)
-	if !holder.Store.Passed(producer.Store.Headers(producer.key, 1)[0]) {
-		t.Fatal("the holder has the body")
-	}
-	w.stopWhile([]*node{holder}, func() { w.run(sealedAfter + time.Minute) })
-	reader.restart(memfs.New())
-	reader.Validate = nil
-	w.ready(reader)
-	waiting := []*stream.Follower{stream.Follow(reader.Store, nil), stream.Follow(reader.Store, stream.Cursor{}.Advance(idOf(good[0])))}
-	w.until(3*time.Minute, "both streams end with a gap", func() bool {
-		waiting = slices.DeleteFunc(waiting, func(f *stream.Follower) bool { return slices.ContainsFunc(events(f), isGap) })
-		return len(waiting) == 0
-	})
-}

@@ -19,7 +19,7 @@ import (
 
 var (
 	firstTheftSchedule = flag.Uint64("first-theft-schedule", 1, "the first seed of TestSealsThroughRandomFaults")
-	theftSchedules     = flag.Uint64("theft-schedules", 0, "how many seeds it runs")
+	theftSchedules     = flag.Uint64("theft-schedules", 12, "how many seeds it runs")
 )
 
 // The parts that the nodes of a theftRun play, by index.

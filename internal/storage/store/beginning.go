@@ -54,6 +54,18 @@ func (s *Store) NoteSkipSearched(producer ident.Key) {
 	})
 }
 
+// NoteSkipHeldUp says that a peer offers a block which the node does not take for now. If that is skipped, its search may
+// never end. So the Beginning is Settled before it, and only that producer's streams wait. It is not written.
+func (s *Store) NoteSkipHeldUp(producer ident.Key, seq uint64) {
+	if s.AwaitsSkipSearch(producer) {
+		s.update(func() {
+			if h := s.index.edit(producer); s.index.skipped(h, seq) && seq > h.skip.Checkpoint {
+				h.searched, h.heldUp = h.skip.Last, seq
+			}
+		})
+	}
+}
+
 func (x *index) awaitsSkipSearch(h *history) bool {
 	return h.searched != h.skip.Last && x.skipsUndated(h)
 }
@@ -80,8 +92,12 @@ func (x *index) beginning(h *history) Position {
 			break
 		}
 		if x.ageWithDowntime(e) < x.window {
-			return h.beforeRunOf(e.Header.Seq)
+			p = h.beforeRunOf(e.Header.Seq)
+			break
 		}
+	}
+	if h.heldUp != 0 && h.heldUp <= p.Seq && x.skipped(h, h.heldUp) {
+		return Position{Producer: p.Producer, Seq: h.heldUp - 1}
 	}
 	return p
 }

@@ -108,6 +108,8 @@ type baseVotes struct {
 	offered bool
 	// disputed says that some peer, chosen or not, says that it is gone.
 	disputed bool
+	// rejected says that a peer has it inside its window, and only this node's application keeps it out.
+	rejected bool
 	// overruled says that only trusted nodes vote, and trusted that one of them says that it is gone.
 	overruled, trusted bool
 	// seconded says that the bases are more than the word of one node that only trust gives a say.
@@ -136,6 +138,7 @@ func (bs *Bases) votesOnBase(l *log.Log) baseVotes {
 			}
 		case first <= next && next <= cl.Through && r.Chosen:
 			v.offered = v.offered || !cl.Expired() && r.State != peers.Silent
+			v.rejected = v.rejected || cl.Start <= next && l.Beyond == 0 && bs.wants.rejectsNumber(l, next)
 			// A peer whose own lists keep coming without the block has taken its claim back.
 			if !cl.Exhausted() && (r.State != peers.Silent || now-r.Peer.Heard < log.GoneAfter) {
 				v.holders++
@@ -175,6 +178,10 @@ func (bs *Bases) seekBase(l *log.Log, respondents peers.Respondents) {
 	}
 	if l.Retired != nil && l.Through >= bs.endings.LastTaken(l) {
 		o.search.state = refused // what peers have pruned is no part of the history
+		return
+	}
+	if v.rejected && !v.expired {
+		o.search.state = refused // the others have only skipped it, and its key may yet replace it
 		return
 	}
 	lapsed := bs.lapsed(&o.search.veto, l, l.Through+1, baseVetoFor)

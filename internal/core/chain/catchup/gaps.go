@@ -226,6 +226,7 @@ func (gs *Gaps) reviewGap(l *log.Log, s *gapSearch) {
 	}
 	if gs.heldUpHere(l, s) {
 		gs.node.Store.Leases.Yield(s.hole)
+		gs.node.Store.NoteSkipHeldUp(l.Key, first)
 	}
 	lapsed := gs.bases.lapsed(&s.veto, l, first, vetoFor)
 	fetching := gs.wants.Owes(l, first, first) && gs.node.Now()-s.veto.since < offerPatience

@@ -31,6 +31,11 @@ func (ws *Wants) noteRejected(l *log.Log, h *block.Header) {
 	ws.validation.rejected[l.Key] = headers[:min(len(headers), MaxRejected)]
 }
 
+// rejectsNumber reports whether the node remembers a rejected header with a number that it has not passed.
+func (ws *Wants) rejectsNumber(l *log.Log, seq uint64) bool {
+	return slices.ContainsFunc(ws.validation.rejected[l.Key], func(h *block.Header) bool { return h.Seq == seq })
+}
+
 func (ws *Wants) noteRejectedSibling(l *log.Log, h *block.Header) {
 	awaited := ws.backlogs.Of(l)
 	siblings := slices.Insert(slices.DeleteFunc(awaited.rejectedSiblings, h.SameBlock), 0, h)

@@ -70,6 +70,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [guard](guard.md) | a record beside the key, so that it never signs a number twice |
 | [checkpoints](checkpoints.md) | believing a checkpoint only once a header bears it out |
 | [trusted-list](trusted-list.md) | how nodes keep, compare and quote the trusted nodes' list of keys |
+| [key-state](key-state.md) | one stored state for a key that has left, in place of five records |
 | [sealed-keys](sealed-keys.md) | a key that leaves is open and then sealed; the trusted nodes' word on it; four attempts at room |
 | [changes-of-producers](changes-of-producers.md) † | catching up across changes of the lists |
 | [removed-producers](removed-producers.md) † | where a removed producer's history ends |

@@ -417,6 +417,23 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Among 60 producers no node could join](heads-overflow-a-datagram.md)
 - [A removed key's blocks were stranded if they turned up after its hour](holders-return-after-the-hour.md)
 - [A joiner that still lists a sealed key takes the thief's blocks](joiner-takes-blocks-before-the-seal.md)
+- [A checkpoint past a seal hid the history](checkpoint-past-a-seal.md)
+- [A sealed end that no peer had hid the history](sealed-end-without-a-header.md)
+- [Blocks that waited for a full disk were saved after the seal](full-disk-saves-past-a-seal.md)
+- [A key with the same first eight bytes sealed another](namesake-seals-a-key.md)
+- [A withdrawn seal opened a key that was no producer](withdrawn-seal-opens-a-key.md)
+- [Under a seal with no end, a new node took a thief's blocks](bare-seal-takes-trusted-heads.md)
+- [A sealed key's corrected block stayed rejected](sealed-correction-stays-rejected.md)
+- [A validator never heard of a removed key's expired blocks](base-without-a-witness.md)
+- [A sealed key's gap came one block at a time](sealed-gap-one-block-at-a-time.md)
+- [A thief's headers were fetched without end](sealed-headers-fetched-without-end.md)
+- [Members that were sent back kept a wrong seal](echoed-members-keep-a-seal.md)
+- [Retiring a key at the status's ends raised a lasting alarm](right-ends-raise-an-alarm.md)
+- [A thief's blocks came in below a sealed end](thiefs-blocks-below-a-sealed-end.md)
+- [Readers got gaps for a thief's pruned blocks](gap-above-a-sealed-end.md)
+- [A key that was retired at a lagging node's end lost its last blocks](retired-at-a-lagging-nodes-end.md)
+- [Two readers kept each other from their gaps](readers-starve-each-other-of-gaps.md)
+- [One node's checkpoint stopped every new stream](checkpoint-stops-every-new-stream.md)
 - [A thief's header stood for the end of a seal that named none](thiefs-record-ends-a-seal.md)
 - [Nodes that joined together never got a removed producer's history](joiners-outvote-former-history.md)
 - [Nodes that were each other's jury never took a returned key's blocks](jurors-wait-for-each-other.md)

@@ -32,4 +32,4 @@ Faults are kills, power cuts, pauses, cuts, full disks, and empty, old and check
 The first checker was wrong once: it wanted a rejected last block at a node with a judge, where `rejected` is promised only once an accepted block follows.
 It was wrong twice more, as the first fixes showed. It counted headers, also of keys that were not sealed, and now counts a sealed key's questions, of which a node that lacks part of a history may ask each peer two in 20 s.
 And a reader's time now counts from its last gap, since each takes a search.
-A search that a reader leaves behind lasts another minute, so the count of questions fails only if four spells of 20 s in a row are noisy.
+Searches for readers, and their Lists below the base, are now left out of that count, which fails only if four spells of 20 s in a row are noisy. A gap for a block of which only the header is left takes a minute, a second one behind a sentry, and such searches take turns. So a reader has 140 s from the last gap of any reader.

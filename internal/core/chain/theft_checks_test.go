@@ -7,7 +7,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/chain/log"
-	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -65,8 +64,11 @@ func (r *theftRun) watch(n *node) {
 			r.fail("saved past a seal: node %d took %s", n.index, describe(h))
 		}
 	}
+	forReader := func(list *wire.List) bool {
+		return list.Search || list.Bodies || len(list.Spans) > 0 && list.Spans[0].Last < n.Store.Base(r.key)
+	}
 	n.alter = func(m wire.Message) wire.Message {
-		if list, ok := m.(*wire.List); ok && list.Producer == wire.ProducerOf(r.key) {
+		if list, ok := m.(*wire.List); ok && list.Producer == wire.ProducerOf(r.key) && !forReader(list) {
 			r.hosts[n.index].asked++
 		}
 		return m
@@ -162,11 +164,11 @@ func (r *theftRun) wantDelivered(nodes ...*node) {
 		r.readers = append(slices.Clip(r.readers), r.newReader(n))
 	}
 	// A stream holds back blocks for half the grace if its node lacks the branch that the reader was on.
-	// Each gap takes a search of its own, and one for a block of which only the header is left waits for its body first.
+	// Searches take turns, and one for a block of which only the header is left waits for its body first, on a sentry too.
 	began := r.clock.Now()
 	for _, reader := range r.readers {
 		for reader.lacking() != nil {
-			if r.pass(time.Second); r.clock.Now() > max(began, reader.lastGap)+inReachFor+max(grace/2, log.StaleAfter) {
+			if r.pass(time.Second); r.clock.Now() > max(began, r.lastGap)+inReachFor+max(grace/2, 2*log.StaleAfter) {
 				r.fail("never delivered: %s at node %d, which says %+v", describe(reader.lacking()), reader.at.index, reader.at.Status())
 			}
 		}
@@ -174,7 +176,7 @@ func (r *theftRun) wantDelivered(nodes ...*node) {
 }
 
 // wantQuiet checks that no node awaits a block of a sealed key, or goes on fetching its headers.
-// A search that a reader has left behind may last for another minute.
+// Searches for readers do not count, but those that they leave behind can bring listings for another minute.
 func (r *theftRun) wantQuiet() {
 	r.pass(inReachFor)
 	// One that lacks part of the history may still ask each peer again, ever more seldom.
@@ -244,9 +246,8 @@ type theftReader struct {
 	open   *stream.Follower
 	cursor stream.Cursor
 	// got has the blocks that came, and says of each whether it was accepted.
-	got     map[store.Position]bool
-	gaps    []stream.Missing
-	lastGap env.Time
+	got  map[store.Position]bool
+	gaps []stream.Missing
 }
 
 func (r *theftRun) newReader(at *node) *theftReader {
@@ -308,7 +309,7 @@ func (s *theftReader) acceptsGap(e *stream.Event) bool {
 	}
 	r.note("  a reader at node %d accepts a gap from %d to %d", s.at.index, e.Seq, e.Last)
 	s.gaps = append(s.gaps, stream.Missing{Producer: e.Producer, First: e.Seq, Last: e.Last})
-	s.lastGap = r.clock.Now()
+	r.lastGap = r.clock.Now()
 	return true
 }
 

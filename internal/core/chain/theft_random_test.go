@@ -50,6 +50,7 @@ type theftRun struct {
 	// expired is how many of signed have left retention.
 	expired int
 	readers []*theftReader
+	lastGap env.Time // when one of them last accepted a gap
 }
 
 // theftHost is what the schedule has done to one node.

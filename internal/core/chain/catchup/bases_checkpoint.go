@@ -21,8 +21,8 @@ const (
 	Checking Standing = "is still looking for that block's header"
 	// Unreached: no peer has shown the header, so the node catches up as if it had no checkpoint.
 	Unreached Standing = "has found no peer that has come so far"
-	// RuledOut: the lists end the key's history below it, and the node catches up likewise.
-	RuledOut Standing = "takes that key's blocks only up to a lower number"
+	// RuledOut: the lists end the key's history below it or on another branch, and the node catches up likewise.
+	RuledOut Standing = "takes only the blocks that lead to that key's end"
 	// Contradicted: a header gives the block another hash, and the node catches up likewise.
 	Contradicted Standing = "has found that block with another hash"
 	// Outrun: the peers' history begins above it, and so does this node's.
@@ -304,7 +304,7 @@ func (bs *Bases) ReviewCheckpoint() {
 			}
 			bs.setAside(p, Outrun)
 		case p.Standing != Checking:
-		case (l.Sealed || l.Retired != nil) && p.Seq > bs.endings.LastTaken(l):
+		case bs.endings.RulesOut(l, p.Seq, p.Hash):
 			bs.setAside(p, RuledOut)
 		case bs.node.Sync.Informed() && !bs.awaitsProof(l) && bs.node.Now()-p.since >= log.LateAfter:
 			bs.setAside(p, Unreached)

@@ -168,7 +168,7 @@ func (bs *Bases) weighArchives(l *log.Log, respondents peers.Respondents) {
 func (bs *Bases) seekBase(l *log.Log, respondents peers.Respondents) {
 	o := bs.origins.Of(l)
 	o.search.state, o.search.vetoed = undisputed, false
-	if bs.awaitsProof(l) {
+	if bs.Spared(l) != 0 && bs.awaitsProof(l) {
 		return
 	}
 	v := bs.votesOnBase(l)

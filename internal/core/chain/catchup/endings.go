@@ -100,7 +100,7 @@ func (es *Endings) NoteClosed(l *log.Log, end uint64) { es.closures.Of(l).end = 
 func (es *Endings) NoteHead(l *log.Log, r *peers.Row, h wire.Head) {
 	es.noteEviction(l, r, h)
 	es.SeekExcluded(r, h)
-	if l.Closed() && es.node.Table.BehindSentries() && h.Base <= es.sentriesHoldFrom(l) {
+	if es.node.Table.BehindSentries() && h.Base <= es.sentriesHoldFrom(l) {
 		closed := es.closures.Of(l)
 		closed.sentryBase, closed.sentryHeard = h.Base, es.node.Now()
 	}

@@ -89,7 +89,8 @@ func (es *Endings) proofOf(l *log.Log) *proof {
 	for _, r := range slices.Concat(l.Retired, es.agreedEnds(l)) {
 		roots = append(roots, linkOf(r))
 	}
-	if h := es.logs.Latest(l); h != nil && len(l.Retired) == 0 {
+	// Under a list's seal, a header whose block the node never had may be a thief's.
+	if h := es.logs.Latest(l); h != nil && l.Retired == nil && (!l.Sealed || h.Seq < l.Base || es.node.Store.Judged(h)) {
 		roots = append(roots, link{h.Seq, h.Hash, h.LongLineage()}, parentOf(h))
 	}
 	p := &es.closures.Of(l).proof
@@ -349,6 +350,16 @@ func (es *Endings) reviewProofs() {
 		}
 		return len(p.guides) == 0
 	})
+}
+
+// RulesOut reports whether the lists leave a block out of its key's history, as far as the node knows that. A zero hash stands for any.
+func (es *Endings) RulesOut(l *log.Log, seq uint64, hash ident.Hash) bool {
+	if !l.Sealed || hash == (ident.Hash{}) || seq > es.LastTaken(l) {
+		return (l.Sealed || l.Retired != nil) && seq > es.LastTaken(l)
+	}
+	p := es.proofOf(l)
+	named := slices.DeleteFunc(slices.Concat(p.roots, p.links[seq]), func(k link) bool { return k.seq != seq })
+	return len(named) > 0 && !slices.ContainsFunc(named, func(k link) bool { return k.hash == hash })
 }
 
 // Unnamed reports whether a block is not taken because its key is sealed.

@@ -143,7 +143,9 @@ func (pu *Pursuer) pursue(l *log.Log, cl *peers.Claim) bool {
 	} else if pu.bases.PutsOff(l, cl) {
 		return false
 	}
-	spans = slices.Concat(pu.bases.UnreachedToShow(l, cl), spans[:min(len(spans), log.MaxSpans-1)])
+	if !pu.resting(l, cl) {
+		spans = slices.Concat(pu.bases.UnreachedToShow(l, cl), spans[:min(len(spans), log.MaxSpans-1)])
+	}
 	if len(spans) == 0 && !forks {
 		if next := l.Through + 1; next <= cl.Through && !pu.wants.Owes(l, next, next) && pu.heads.First(cl) <= next {
 			pu.strike(l, cl, peers.EmptyStrikes, true) // there is nothing to ask for that this node would take
@@ -201,7 +203,7 @@ func (pu *Pursuer) sendList(l *log.Log, cl *peers.Claim, spans []wire.Span, fork
 // where the history begins, or has no room for it. empty says that the peer has nothing that the node takes.
 func (pu *Pursuer) strike(l *log.Log, cl *peers.Claim, strikes int, empty bool) {
 	cl.Paused = pu.node.Now() + log.ListRetry
-	couldServe := pu.heads.First(cl) <= l.Through+1 || pu.bases.MoveRefused(l) || pu.bases.BaseToShow(l, cl) != 0
+	couldServe := pu.heads.First(cl) <= l.Through+1 || pu.bases.MoveRefused(l) || pu.bases.BaseToShow(l, cl) != 0 || pu.bases.UnreachedToShow(l, cl) != nil
 	if couldServe && pu.node.Sync.Informed() && !pu.limiter.Refusing(l, log.OverShare) {
 		if cl.Empties < peers.MaxEmpties {
 			cl.Emptied = pu.node.Now()

@@ -279,6 +279,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | patch | commit | page |
 | --- | --- | --- |
 | `no-proof-just-after-a-restart` | `dfdd41a6` | [forged-dial-backs](bugs/forged-dial-backs.md#a-mapping-of-the-last-run) |
+| `even-split-by-the-lists` | `4c0abcd6` | [assumptions](assumptions.md) |
 | `data-path/*` | `977975b4` | [relay-profile](relay-profile.md) |
 | `rate-by-last-size`, `rate-every-second` | `74a1ab71` | [uploads-over-the-rate](uploads-over-the-rate.md) |
 | `data-path-2/*` | `1e155704` | [data-path](data-path.md) |

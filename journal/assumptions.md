@@ -81,6 +81,8 @@ A node must start with all trusted nodes down. So wherever they are merely out o
 
 **`NoNodeBecomesReadyOnOneSideOfAnEvenSplit`.** In A, five of ten have died, with any trusted nodes among them, and a restart must succeed. In B they are cut off and go on. The other five send the same in both.
 To refuse both was built once, and [withdrawn](bugs/half-die-and-no-restart-is-ready.md).
+So was [a tie-break](alternatives/even-split-by-the-lists.patch) against the side that has lost most of the trusted nodes, or else of the bootstrap nodes. It passes this test, and fails `TestARestartNeedsNoOperatorAfterHalfOfTheNodesHaveDied`, which is case A.
+It also passes the test of 58 of 120 nodes, in one run. Used only where the table is a sample, it might narrow that bug, at the same cost in a large network. That was not built.
 
 **`APartitionThatBeginsAfterMostHaveAnsweredAStartKeepsTheNodeUnready`.** In A, those who have answered then die, and the start must end. In B they are cut off at that moment, and confirm a block.
 A further round of answers, from trusted nodes or others, only moves that moment. The block is later than the start, so the node is where it would be had the cut come just after it was ready.

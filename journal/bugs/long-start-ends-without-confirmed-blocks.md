@@ -14,6 +14,8 @@
 **What failed.** Waiting for overdue blocks without a limit lets one key that outruns the node's link keep it unready for good, against promise 2. So the wait ends when the node has not gained on them for a minute with CPU to spare, and the status names the key.
 Leaving the failed fetch unrefuted was not enough: nothing awaits the block until it is listed again, and the start ended in that gap. A starved node now goes by its peers' heads there.
 
+**Not shown.** The simulator's starved machines reproduce none of this, before or after, so which cause the five nodes met is not known. The first fits best: their starts took a minute, and they lacked only blocks from late in it.
+
 **Cost.** A start beside a key that outruns its link takes up to a minute longer. It does not end while that key's live blocks crowd out confirmed ones that it was told of, which was so already for those of the first answers.
 A false claim holds a lagging node's start for up to 25 s, where it was 5. While a node is starved, a header whose body nobody serves counts against it for as long as a peer offers it.
 

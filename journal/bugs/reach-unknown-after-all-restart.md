@@ -7,6 +7,8 @@ The remembered addresses, with the store's, went into the list of lost peers, wh
 
 **Fix.** That list takes the first 128. The node also resumes its reach once two peers see it at that address, which needs no Hello to come back.
 
+**Result.** Among 1,000 simulated nodes of `all-restart`, 715 of 720 relays relay again 2 s after the restart, where 480 did. Later blocks have a p95 of 0.39 to 0.46 s, and the calm ones of 0.39 to 0.48 s. It has not been run at 10,000.
+
 **Other option.** A dial of its own for that address, repeated for 45 s. It does nothing behind a router that does not send a node's packets back to it, and keeps calling a dead peer whose address is first.
 
 **Other bounded tables of the overlay.** None drops something that has no other source.

@@ -39,9 +39,19 @@ func (c *watchedClient) CheckTxAsync(ctx context.Context, r *abci.RequestCheckTx
 	return c.Client.CheckTxAsync(ctx, r)
 }
 
+func (c *watchedClient) PrepareProposal(ctx context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	response, err := c.Client.PrepareProposal(ctx, r)
+	c.node.stampProposed(response.GetTxs())
+	return response, err
+}
+
 func (c *watchedClient) FinalizeBlock(ctx context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	replayed := c.node.pool.mempool.Load() == nil // while CometBFT is being built
+	late := !replayed && c.node.clock.take(c.node.comet.BlockStore().LoadSeenCommit(r.Height))
 	response, err := c.Client.FinalizeBlock(ctx, r)
-	c.node.keepDisplaced(r, response.GetTxResults())
+	if late {
+		c.node.keepDisplaced(r, response.GetTxResults())
+	}
 	if c.finalized = r.Height; err == nil && c.node.results != nil {
 		if err := c.node.results.save(r.Height, response.GetTxResults()); err != nil { // the next start's cache lacks that block
 			c.node.log.Error("Cannot save a block's results", "height", r.Height, "err", err)

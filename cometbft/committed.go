@@ -23,6 +23,7 @@ const maxUnreadBlocks = 256
 // committed is an index of the transactions in the last blocks, which goes back as far as it is asked to.
 // The mempool's cache cannot stand in for it: that drops those that fail, it overflows, and it has no heights.
 type committed struct {
+	clock   func() time.Time // the validators' time, in which blocks are dated
 	mu      sync.Mutex
 	top     int64
 	blocks  map[int64]indexedBlock // up to top, with no gap
@@ -51,10 +52,10 @@ type blockStore interface {
 	LoadBlock(height int64) *types.Block
 }
 
-// sighting is the last block that has a transaction, if one was found, and the height up to which the search went.
+// sighting is the last block that has a transaction, if one was found, and the blocks that were searched: those above floor, up to top.
 type sighting struct {
-	height, top int64
-	committed   time.Time
+	height, floor, top int64
+	age                time.Duration
 }
 
 // above looks for a transaction in the blocks above a height. It may find it in an earlier one too.
@@ -64,7 +65,7 @@ func (c *committed) above(store blockStore, id txID, height int64) sighting {
 
 // lately looks for a transaction in the blocks of topicMemory. It may find it in an earlier one too.
 func (c *committed) lately(store blockStore, id txID) sighting {
-	return c.find(store, id, func() bool { return len(c.blocks) == 0 || time.Since(c.first().parentCommitted) < topicMemory })
+	return c.find(store, id, func() bool { return len(c.blocks) == 0 || c.now().Sub(c.first().parentCommitted) < topicMemory })
 }
 
 // find reads earlier blocks while they are wanted, and then those that were stored meanwhile: a first call can take seconds.
@@ -78,11 +79,20 @@ func (c *committed) find(store blockStore, id txID, wantsEarlier func() bool) si
 	c.trim()
 	c.readEarlier(store, wantsEarlier)
 	c.readLater(store)
-	found := sighting{height: c.heights[id], top: c.top}
+	found := sighting{height: c.heights[id], floor: c.floor(), top: c.top}
 	if found.height > 0 {
-		found.committed = c.blocks[found.height].committed
+		found.age = c.now().Sub(c.blocks[found.height].committed)
 	}
 	return found
+}
+
+func (c *committed) now() time.Time { return later(c.clock(), c.blocks[c.top].parentCommitted) }
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 // floor returns the height just below the first indexed block.
@@ -105,18 +115,18 @@ func (c *committed) readLater(store blockStore) {
 			c.reset(store.Height())
 			return
 		}
-		if parent := c.blocks[c.top]; block.Time.Before(parent.committed) {
+		if parent, ok := c.blocks[c.top]; ok {
 			parent.committed = block.Time
 			c.blocks[c.top] = parent
 		}
 		c.top++
-		c.add(block, c.top, time.Now())
+		c.add(block, c.top, c.now())
 	}
 }
 
 func (c *committed) readEarlier(store blockStore, wanted func() bool) {
 	for c.floor() > 0 && wanted() {
-		block, at := store.LoadBlock(c.floor()), time.Now()
+		block, at := store.LoadBlock(c.floor()), c.now()
 		if block == nil {
 			return
 		}
@@ -128,7 +138,7 @@ func (c *committed) readEarlier(store blockStore, wanted func() bool) {
 }
 
 func (c *committed) add(block *types.Block, height int64, at time.Time) {
-	b := indexedBlock{txs: make([]txID, len(block.Txs)), committed: at, parentCommitted: block.Time}
+	b := indexedBlock{txs: make([]txID, len(block.Txs)), committed: later(at, block.Time), parentCommitted: block.Time}
 	for i, tx := range block.Txs {
 		id := idOf(tx)
 		b.txs[i], c.heights[id] = id, max(c.heights[id], height)
@@ -141,7 +151,7 @@ func (c *committed) add(block *types.Block, height int64, at time.Time) {
 func (c *committed) trim() {
 	for {
 		first := c.first()
-		if !fillsIndex(len(c.blocks)-1, c.txs-len(first.txs), c.bytes-first.bytes) || time.Since(first.committed) < topicMemory {
+		if !fillsIndex(len(c.blocks)-1, c.txs-len(first.txs), c.bytes-first.bytes) || c.now().Sub(first.committed) < topicMemory {
 			return
 		}
 		for _, id := range first.txs {

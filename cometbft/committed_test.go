@@ -34,7 +34,7 @@ func TestPostsAreCheckedAgainstTheTopicsMemoryAndEachBlockIsReadOnce(t *testing.
 	const kept = int(topicMemory / time.Second)
 	for _, readEvery := range []int{1, kept, 3 * kept} {
 		synctest.Test(t, func(t *testing.T) {
-			var c committed
+			c := committed{clock: time.Now}
 			var blocks countedBlocks
 			for i := 1; i <= 6*kept; i++ {
 				if blocks.add(numbered(i)); i%readEvery == 0 {
@@ -43,7 +43,7 @@ func TestPostsAreCheckedAgainstTheTopicsMemoryAndEachBlockIsReadOnce(t *testing.
 			}
 			for age := range 6 * kept {
 				last := c.lately(&blocks, idOf(numbered(6*kept-age)))
-				if found := last.height > 0 && time.Since(last.committed) < topicMemory; found != (age < kept) {
+				if found := last.height > 0 && last.age < topicMemory; found != (age < kept) {
 					t.Errorf("after %d s it is %v that a transaction is found", age, found)
 				}
 			}
@@ -56,7 +56,7 @@ func TestPostsAreCheckedAgainstTheTopicsMemoryAndEachBlockIsReadOnce(t *testing.
 
 func TestASearchGoesBackAsFarAsTheStampAndFindsTheLastBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var c committed
+		c := committed{clock: time.Now}
 		var blocks countedBlocks
 		for i := 1; i <= 3600; i++ {
 			blocks.add(numbered(i), numbered(-(i % 1000)))
@@ -80,7 +80,7 @@ func TestTheIndexIsBoundedButKeepsTheTopicsMemory(t *testing.T) {
 		{1, maxIndexedBytes / 128, 150, 128},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			var running, late committed
+			running, late := committed{clock: time.Now}, committed{clock: time.Now}
 			var blocks countedBlocks
 			for range test.blocks {
 				blocks.add(slices.Repeat(types.Txs{make([]byte, test.size)}, test.txs)...)
@@ -114,7 +114,7 @@ func TestTransactionsThatAreCommittedDuringAReadAreFound(t *testing.T) {
 	for i := range 10 {
 		chain = append(chain, &types.Block{Header: types.Header{Time: time.Now()}, Data: types.Data{Txs: types.Txs{fmt.Append(nil, i)}}})
 	}
-	var c committed
+	c := committed{clock: time.Now}
 	blocks := growingBlocks{countedBlocks{all: slices.Clone(chain[:3])}, chain[3:]}
 	if last := c.lately(&blocks, idOf(chain[9].Txs[0])); last.height != 10 {
 		t.Errorf("the first search gave %+v", last)

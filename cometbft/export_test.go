@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	dbm "github.com/cometbft/cometbft-db"
 	consensuspb "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cometbft/cometbft/types"
 
@@ -51,6 +52,17 @@ func (n *Node) AgeStamps() {
 	for _, s := range n.stamps.all {
 		s.at = s.at.Add(-topicMemory)
 	}
+}
+
+// AgeHeights makes the saved times of heights earlier.
+func AgeHeights(t *testing.T, db dbm.DB, by time.Duration) {
+	h := heights{db: db}
+	past, err := h.load()
+	nodetest.Must(t, err)
+	for i := range past {
+		past[i].clock -= by
+	}
+	nodetest.Must(t, h.save(past))
 }
 
 // Stamp returns what precedes a transaction with that stamp.

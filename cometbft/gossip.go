@@ -3,12 +3,15 @@ package cometbft
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	mempoolpb "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/larkcast/larkcast"
 )
 
 // A mempool offers all that it has to each peer, in order, and the receiver decides what is a repeat: a transaction that is in one of
@@ -27,11 +30,52 @@ func (n *Node) chainHeight() int64 {
 	return height
 }
 
-// offerTx returns what precedes a mempool's entry on its way to a peer, and whether the peer is to get it.
-func (n *Node) offerTx(p *streamPeer, tx types.Tx) (prefix []byte, due bool) {
+// offering is what becomes of a mempool's entry on its way to a peer.
+type offering int
+
+const (
+	sendNow offering = iota
+	sendLater
+	sendNever
+)
+
+// stampProposed stamps the entries that leave the node in its own proposal. The reactor may still send one after that block.
+func (n *Node) stampProposed(txs [][]byte) {
+	entries, height := n.pool.view().txs, sync.OnceValue(n.chainHeight)
+	for _, tx := range txs {
+		n.stamps.of(entries[larkcast.Hash(types.Tx(tx).Key())], height)
+	}
+}
+
+// mayLeap reports whether the node or a peer has no block yet, and may skip by state sync the one that takes an entry.
+func (n *Node) mayLeap(p *streamPeer) bool {
+	return len(n.servers) > 0 && n.comet.BlockStore().Height() == 0 || p.GetHeight() == 0 && n.chainHeight() > 0
+}
+
+// checkBelow looks for an entry in the blocks between its stamp and a peer's first block, since the peer cannot.
+func (n *Node) checkBelow(base int64, tx types.Tx, s stamp) offering {
+	store := n.comet.BlockStore()
+	if base <= s.height+1 {
+		return sendNow
+	} else if store.Height() < base-1 {
+		return sendLater
+	} else if last := n.committed.above(store, idOf(tx), s.height); s.height < last.height && last.height < base {
+		return sendNever
+	}
+	return sendNow
+}
+
+// offerTx returns what precedes a mempool's entry on its way to a peer, and when the peer is to get it.
+func (n *Node) offerTx(p *streamPeer, tx types.Tx) (prefix []byte, _ offering) {
+	if p.silent() || n.mayLeap(p) {
+		return nil, sendLater
+	}
 	s := n.stamps.of(tx, n.chainHeight)
 	if slices.Contains(s.holders, p) {
-		return nil, false
+		return nil, sendNever
+	}
+	if when := n.checkBelow(p.base.Load(), tx, s); when != sendNow {
+		return nil, when
 	}
 	if p.stamping.Load() {
 		prefix = encodeStamp(s.height)
@@ -41,17 +85,17 @@ func (n *Node) offerTx(p *streamPeer, tx types.Tx) (prefix []byte, due bool) {
 		if s.post {
 			prefix = append(prefix, postField...)
 		}
-		return prefix, true
+		return prefix, sendNow
 	}
 	// A peer of 977975b4 needs a check if it has blocks that the node lacks, and may not be the first to get the entry.
 	unchecked := s.at.Before(p.since) && p.GetHeight() > max(s.height, n.applied.Load())
 	if unchecked && time.Since(s.at) >= topicMemory { // it cannot check that far back, so a later peer gets the entry
-		return nil, false
+		return nil, sendNever
 	}
 	if (s.post || unchecked) && len(tx)+len(postField) <= n.comet.Config().Mempool.MaxTxBytes { // it hangs up at a longer message
-		return []byte(postField), true
+		return []byte(postField), sendNow
 	}
-	return nil, true
+	return nil, sendNow
 }
 
 // takeOffered gives the mempool a transaction in a peer's message, unless it is a repeat.
@@ -84,16 +128,23 @@ func (n *Node) admitOffered(id txID, message []byte) (_ stamp, fresh bool) {
 	if timed {
 		left, height = clockStart.Add(clock), max(height, n.chain.proposedAt(clock))
 	}
-	last := n.committed.above(n.comet.BlockStore(), id, min(height, n.applied.Load()))
+	store := n.comet.BlockStore()
+	last := n.committed.above(store, id, min(height, n.applied.Load()))
 	n.awaitApplied(last.height)
-	return stamp{height: max(height, last.top), left: left, post: post}, last.height <= height
+	if last.height > height && (!timed || !n.clock.decidedBefore(last.height, left, store.LoadSeenCommit)) {
+		return stamp{}, false
+	}
+	if height = max(height, last.height); last.floor <= height { // else it is left to nodes that have the blocks between
+		height = max(height, last.top)
+	}
+	return stamp{height: height, left: left, post: post}, true
 }
 
 // admitPost is admitOffered for a transaction from the topic, which may offer one for as long as topicMemory.
 func (n *Node) admitPost(id txID) (_ stamp, fresh bool) {
 	last := n.committed.lately(n.comet.BlockStore(), id)
 	n.awaitApplied(last.height)
-	return stamp{height: last.top, post: true}, last.height == 0 || time.Since(last.committed) >= topicMemory
+	return stamp{height: last.top, post: true}, last.height == 0 || last.age >= topicMemory
 }
 
 // admitEntering reports whether a transaction that the mempool is about to check is still no repeat. Its block may have been

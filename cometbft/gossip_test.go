@@ -38,8 +38,9 @@ type gossiper struct {
 	answers  chan string // the node's StatusResponses
 	started  time.Time   // when its clock read zero. If that is unset, it tells none.
 	telling  sync.Mutex
-	status   func() // answers a request for its height, once it has told one
-	earlier  bool   // it is of 977975b4, and so takes no stamps
+	status   func()       // answers a request for its height, once it has told one
+	base     atomic.Int64 // the height of its first block
+	earlier  bool         // it is of 977975b4, and so takes no stamps
 }
 
 func (c *chain) gossiper(node *larkcast.Node) *gossiper {
@@ -100,7 +101,7 @@ func (g *gossiper) tell(node *cometbft.Node, height int64) {
 		if !g.started.IsZero() {
 			clock = cometbft.Clock(time.Since(g.started))
 		}
-		g.write(blocksync.BlocksyncChannel, prefix+clock, &blocksyncpb.StatusResponse{Height: height})
+		g.write(blocksync.BlocksyncChannel, prefix+clock, &blocksyncpb.StatusResponse{Base: g.base.Load(), Height: height})
 	})
 	nodetest.Until(g.t, "the node knows the height", func() bool {
 		return slices.ContainsFunc(node.Comet().Switch().Peers().List(), func(p p2p.Peer) bool {

@@ -22,7 +22,7 @@ func (n *Node) takeTransactions() error {
 		return nil
 	}
 	n.awaitSync()
-	if !pause(n.ctx, time.Until(n.historyBegins().Add(topicMemory))) {
+	if !pause(n.ctx, topicMemory-n.history()) {
 		return nil
 	}
 	topic, err := n.lark.Subscribe(Topic, larkcast.TopicConfig{Judge: n.judgeTransactions})
@@ -33,17 +33,16 @@ func (n *Node) takeTransactions() error {
 	return topic.Close()
 }
 
-// historyBegins returns when the last block was committed that state sync or pruning has left the node without, or zero.
-// A block's time is that of its parent's commit.
-func (n *Node) historyBegins() time.Time {
+// history returns how far back the node has all blocks, after state sync or pruning. A block's time is that of its parent's commit.
+func (n *Node) history() time.Duration {
 	s, base := n.consensus.GetState(), n.comet.BlockStore().LoadBaseMeta()
 	switch {
 	case s.LastBlockHeight == 0 || base != nil && base.Header.Height == s.InitialHeight:
-		return time.Time{}
+		return topicMemory
 	case base == nil:
-		return time.Now()
+		return 0
 	}
-	return base.Header.Time
+	return max(0, n.clock.now().Sub(base.Header.Time))
 }
 
 // judgeTransactions puts transactions in the mempool, and lets those travel on that the application takes.

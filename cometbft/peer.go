@@ -42,7 +42,7 @@ type streamPeer struct {
 	told           atomic.Pointer[time.Time] // when it last told its height
 	clock          atomic.Pointer[peerClock]
 	stamping       atomic.Bool // it takes stamps, as 977975b4 does not
-	offer          func(*streamPeer, types.Tx) (prefix []byte, due bool)
+	offer          func(*streamPeer, types.Tx) (prefix []byte, _ offering)
 	unheard        atomic.Pointer[addresses] // the validators whose votes it asks for
 	removed        atomic.Bool
 	supplies       atomic.Bool // it has sent a snapshot or a block
@@ -97,12 +97,9 @@ func (p *streamPeer) send(e p2p.Envelope, write func(byte, []byte) bool) bool {
 	case *blocksyncpb.StatusResponse:
 		prefix = append(encodeStamp(m.Height), encodeClock(time.Since(clockStart))...)
 	case *mempoolpb.Txs:
-		if p.silent() { // the reactor tries again
-			return false
-		}
-		var due bool
-		if prefix, due = p.offer(p, m.Txs[0]); !due { // the reactor sends no batches
-			return true
+		var when offering
+		if prefix, when = p.offer(p, m.Txs[0]); when != sendNow { // the reactor sends no batches, and tries again after false
+			return when == sendNever
 		}
 	}
 	data, err := marshal(e.Message)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	typespb "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
@@ -30,8 +31,12 @@ func oneOfFour(t *testing.T, edits ...func(*embedded)) (*embedded, *cometbft.Nod
 	node := e.run()
 	env, err := node.Comet().ConfigureRPC()
 	must(t, err)
-	nodetest.Until(t, "consensus runs", func() bool { return !node.Comet().ConsensusReactor().WaitSync() })
-	return e, node, env.ConsensusState.(*consensus.State)
+	state := env.ConsensusState.(*consensus.State)
+	nodetest.Until(t, "consensus runs, and the node has made any proposal of its own", func() bool {
+		rs := state.GetRoundState()
+		return !node.Comet().ConsensusReactor().WaitSync() && (rs.Step >= cstypes.RoundStepPropose || time.Until(rs.StartTime) > time.Minute)
+	})
+	return e, node, state
 }
 
 // signed returns a vote as one of the first validators casts it.

@@ -61,10 +61,10 @@ func (d *displaced) dropWhile(wanted func() bool) {
 	}
 }
 
-// keepDisplaced takes a block that has been executed, before the mempool does.
+// keepDisplaced takes a late block that has been executed, before the mempool does.
 func (n *Node) keepDisplaced(block *abci.RequestFinalizeBlock, results []*abci.ExecTxResult) {
-	if n.pool.mempool.Load() == nil || len(results) != len(block.Txs) || !slices.ContainsFunc(results, (*abci.ExecTxResult).IsErr) ||
-		bytes.Equal(block.ProposerAddress, ed25519.PubKey(n.key[:]).Address()) || !isLate(n.comet.BlockStore().LoadSeenCommit(block.Height)) {
+	if len(results) != len(block.Txs) || !slices.ContainsFunc(results, (*abci.ExecTxResult).IsErr) ||
+		bytes.Equal(block.ProposerAddress, ed25519.PubKey(n.key[:]).Address()) {
 		return
 	}
 	entries := n.pool.view().txs
@@ -81,23 +81,6 @@ func (n *Node) keepDisplaced(block *abci.RequestFinalizeBlock, results []*abci.E
 			}
 		}
 	}
-}
-
-// isLate reports whether a node that was in touch would have had a commit by now. The clocks only decide what peers are asked to judge.
-func isLate(commit *types.Commit) bool {
-	if commit == nil {
-		return false
-	}
-	balance := 0
-	for _, vote := range commit.Signatures {
-		if vote.BlockIDFlag == types.BlockIDFlagAbsent {
-			continue
-		}
-		if balance--; time.Since(vote.Timestamp) > statusPause {
-			balance += 2
-		}
-	}
-	return balance >= 0
 }
 
 // offerDisplaced gives a peer the entries that it has missed, once it has the block to judge them by. It ends with the peer.

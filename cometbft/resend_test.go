@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/blocksync"
 	blocksyncpb "github.com/cometbft/cometbft/proto/tendermint/blocksync"
@@ -115,9 +116,19 @@ func TestAPeerThatHasRestartedSinceTakesWhatLeftAfterItsFailure(t *testing.T) {
 
 // A node that was away when the block came knows no more than one that has lost its record.
 func TestAPeerThatNeverKnewTheHeightTakesWhatLeftAfterItsFailure(t *testing.T) {
-	knownbug.Expect(t, "the chain has [validator/nobody between last]")
 	offerAroundAFailure(t, func(n *testnet.Node) {
 		must(t, os.RemoveAll(filepath.Join(n.Comet.DBDir(), "larkcast_heights.db")))
+	})
+}
+
+// Records that are an hour older are what a clock that has stepped forward makes of them.
+func TestAPeerWhoseClockSteppedForwardWhileItWasDownRepeatsNothing(t *testing.T) {
+	knownbug.Expect(t, "the chain has [validator/nobody validator/nobody between")
+	offerAroundAFailure(t, func(n *testnet.Node) {
+		db, err := dbm.NewDB("larkcast_heights", dbm.BackendType(n.Comet.DBBackend), n.Comet.DBDir())
+		must(t, err)
+		defer db.Close()
+		cometbft.AgeHeights(t, db, time.Hour)
 	})
 }
 

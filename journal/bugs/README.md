@@ -943,6 +943,10 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A validator whose clock was 8 s off was in no commit](skewed-validator-signs-nothing.md)
 - [A slow CheckTx stranded a burst](slow-checktx-strands-transactions.md)
 - [A transaction that was posted once was committed twice after a validator's restart](slow-first-check-commits-a-post-twice.md)
+- [A node that joined by state sync had transactions committed again](state-synced-node-repeats-transactions.md)
+- [A sentry's restart had transactions committed twice](sentry-restart-commits-transactions-twice.md)
+- [A node with a fast clock had the topic's transactions committed again](fast-clock-repeats-the-topics-transactions.md)
+- [A resend in a cut was lost if all peers had been away, or the node's clock was behind](resend-through-peers-that-were-away.md)
 - [A swap of peers committed a transaction twice](swaps-commit-twice.md)
 - [Transactions with nonces stuck for minutes](transactions-out-of-order.md)
 - [Two peers with the same backlog swapped or lost nonces](two-peers-swap-nonces.md)

@@ -45,9 +45,7 @@ Blocks that come in time keep nothing, so a chain that runs normally sends no mo
 A peer that had restarted since did not know the height of that time. It now saves when it learned of each height, on its wall clock and without a sync, and `APeerThatHasRestartedSinceTakesWhatLeftAfterItsFailure` passes.
 If that clock is stepped forward while the node is down, the stamps of that time are too high, and the cache and `CheckTx` decide.
 
-A peer that was down or cut off too never knew it. If all are such, a resend from a cut's first 4 s is still lost: `APeerThatNeverKnewTheHeightTakesWhatLeftAfterItsFailure`.
-To take it in doubt would repeat failed transactions after each restart.
-A node whose wall clock is behind by more than the cut lasts takes no block for late.
+A peer that was down or cut off too never knew it, and a node whose wall clock was behind took no block for late. Both now go [by the precommits](resend-through-peers-that-were-away.md), which fails only while such a peer catches up after a start.
 
 ## Tests
 

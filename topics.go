@@ -114,7 +114,7 @@ func (n *Node) topicNotes() []Note {
 	} else if len(names) > named {
 		names = append(names[:named], fmt.Sprintf("and %d more", len(names)-named))
 	}
-	return []Note{{"no_subscriber", fmt.Sprintf("The node has found no subscriber of %s, so its posts there reach nobody. %s", strings.Join(names, ", "), n.topicAdvice())}}
+	return []Note{{"no_subscriber", fmt.Sprintf("The node has found no subscriber of %s, so its posts there reach nobody, and it may miss messages. %s", strings.Join(names, ", "), n.topicAdvice())}}
 }
 
 // MessageStream delivers a topic's accepted messages. It is for one goroutine.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/host/streams"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -16,7 +17,7 @@ import (
 const (
 	// A node dials wantDialed subscribers, so it has twice as many neighbours on average.
 	wantDialed = 4
-	// Links that peers have opened: in all, and from one origin. With those dialed they fit a linkSet.
+	// Links that peers have opened: in all, and from one origin once places are short. With those dialed they fit a linkSet.
 	maxAccepted, originAccepted = 56, 8
 	// A node that lacks links searches at pauses that double between these, or up to lonelyPause while it has none.
 	firstSearchPause, lonelyPause, lastSearchPause = 250 * time.Millisecond, 2 * time.Second, 8 * time.Second
@@ -112,14 +113,27 @@ func (t *Topic) displacedBy(l *link) *link {
 	} else if l.dialed {
 		return nil
 	}
-	if near := n.where(func(o *link) bool { return !o.dialed && o.origin == l.origin }); len(near) == originAccepted {
-		t.Count("drop_topic_link", 1)
-		return l
-	} else if len(alike) == maxAccepted {
-		t.Count("drop_topic_link", 1)
-		return slices.MinFunc(alike, func(a, b *link) int { return a.useful.Compare(b.useful) })
+	if len(alike) < maxAccepted {
+		return nil
 	}
-	return nil
+	t.Count("drop_topic_link", 1)
+	return leastEntitled(alike, l)
+}
+
+// leastEntitled returns which of a full set of accepted links and a new one goes. An origin that is over its share loses first.
+func leastEntitled(accepted []*link, l *link) *link {
+	ofOrigin, most := map[overlay.Origin]int{l.origin: 1}, 1
+	for _, o := range accepted {
+		ofOrigin[o.origin]++
+		most = max(most, ofOrigin[o.origin])
+	}
+	if most > originAccepted {
+		if ofOrigin[l.origin] == most {
+			return l
+		}
+		accepted = slices.DeleteFunc(accepted, func(o *link) bool { return ofOrigin[o.origin] < most })
+	}
+	return slices.MinFunc(accepted, func(a, b *link) int { return a.useful.Compare(b.useful) })
 }
 
 // unlink ends a link, unless that is done, and asks others for what it owed.

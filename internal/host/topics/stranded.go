@@ -3,6 +3,7 @@ package topics
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -57,15 +58,16 @@ func (n *neighbours) hasSubscriber() bool {
 }
 
 // Stranded lists the topics that have no link with a subscriber, if a post has lately failed there,
-// or if the node subscribes and is behind sentries.
+// or if the node subscribes and nobody can dial it.
 func (h *Host) Stranded() (names []string) {
+	hidden := sync.OnceValue(h.hidden)
 	for _, t := range h.all() {
 		t.mu.Lock()
-		unheard := t.subscribed && t.BehindSentries && lasted(t.began, FindWithin)
-		if !t.neighbours.hasSubscriber() && (unheard || time.Since(t.posts.failed) < strandedFor) {
+		linked, reads, failed := t.neighbours.hasSubscriber(), t.subscribed && lasted(t.began, FindWithin), time.Since(t.posts.failed) < strandedFor
+		t.mu.Unlock()
+		if !linked && (failed || reads && hidden()) {
 			names = append(names, t.name)
 		}
-		t.mu.Unlock()
 	}
 	return names
 }

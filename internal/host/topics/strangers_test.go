@@ -85,7 +85,6 @@ func TestIdleStrangersGiveWayToUsefulLinks(t *testing.T) {
 		for i := range byte(originAccepted + 1) {
 			n.stranger(100, i)
 		}
-		n.wantCount("drop_topic_link", 1)
 		for i := range byte(100) {
 			useful.give(0, unique(1, 8)...)
 			n.stranger(101 + i)
@@ -93,6 +92,39 @@ func TestIdleStrangersGiveWayToUsefulLinks(t *testing.T) {
 		time.Sleep(tickEvery)
 		n.wantCount("topic_accepted", 100)
 		n.wantCount("drop_topic_link", 1+1+originAccepted+100-maxAccepted)
+	})
+}
+
+func TestAnOriginUsesFreePlacesAndGivesThemBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.subscribers(1)[0]
+		n.stranger(99) // which is idle for longest
+		for i := range byte(maxAccepted) {
+			n.stranger(100, i)
+		}
+		n.wantCount("drop_topic_link", 1)
+		crowd := func() int { return n.subscription(name).census(func(l *link) bool { return l.origin == 100 }) }
+		for i := range byte(maxAccepted - 1 - originAccepted) {
+			n.stranger(101 + i)
+		}
+		if n.stranger(100, maxAccepted); crowd() != originAccepted {
+			w.Errorf("the origin keeps %d links", crowd())
+		}
+		n.wantCount("drop_topic_link", maxAccepted+1-originAccepted)
+	})
+}
+
+func TestASubscriberBehindNATSaysThatItHasNoLink(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.add()
+		n.config.BehindNAT = func() bool { return true }
+		n.subscribe(nil)
+		time.Sleep(FindWithin + time.Second)
+		alone := n.Stranded()
+		w.subscribers(1)
+		if linked := n.Stranded(); len(alone) != 1 || len(linked) != 0 {
+			w.Errorf("it names %q alone, and %q with a link", alone, linked)
+		}
 	})
 }
 

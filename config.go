@@ -60,6 +60,9 @@ type Config struct {
 	// Trust lists up to [MaxTrust] peers of the operator's own, as KEY@HOST:PORT. KEY is what [Init] returns on that node.
 	// A session with each is always kept, and the blocks that one names are fetched and waited for.
 	Trust []string
+	// NoTrustedConfirmations makes this node read the network file as if it had trusted_confirmations = false.
+	// It is for a program that waits for no confirmation, whose blocks would stay pending while the trusted nodes are down.
+	NoTrustedConfirmations bool
 
 	// UpMbit and DownMbit are the link's rates, as a hint and a cap. With 0 the node learns them,
 	// which makes its first blocks slower.
@@ -247,4 +250,13 @@ func (c *Config) checkpoint() []store.Position {
 	}
 	cursor, _ := c.Checkpoint.parse() // settled has checked it
 	return cursor.Positions()
+}
+
+// loadNetwork reads the network file as it applies to this node.
+func (c *Config) loadNetwork() (*network.Network, error) {
+	nw, err := network.Load(c.NetworkFile)
+	if err == nil && c.NoTrustedConfirmations {
+		nw.TrustedConfirmations = false
+	}
+	return nw, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -150,6 +151,23 @@ func TestValidatorsBroadcastThoughMostFullNodesStayAway(t *testing.T) {
 	}
 	e.startPlain(1)
 	awaitProposals(t, e.run(), 3)
+}
+
+// A key can have only so many blocks pending, after which its proposals would be refused.
+func TestProposalsAreConfirmedThoughTheTrustedNodesAreDown(t *testing.T) {
+	e := embed(t, 1, 3)
+	file := e.config.Larkcast.NetworkFile
+	text, err := os.ReadFile(file)
+	must(t, err)
+	must(t, os.WriteFile(file, fmt.Appendf(text, "trusted = [\"%v@%s\"]\n", e.nodes[2].Key, e.nodes[2].Listen), 0o600))
+	node := e.run()
+	e.startPlain(1)
+	must(t, node.Larkcast().Reload())
+	awaitProposals(t, node, 3)
+	nodetest.Until(t, "no proposal is pending", func() bool {
+		status, err := node.Larkcast().Status()
+		return err == nil && status.Unconfirmed == 0
+	})
 }
 
 // wiped returns a chain that has run and stopped, and whose node has lost CometBFT's blocks but kept Larkcast's folder.

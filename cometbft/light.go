@@ -33,7 +33,7 @@ const (
 // lightRoutes are all of the RPC that peers can call.
 var lightRoutes = []string{"commit", "validators", "consensus_params", "broadcast_evidence"}
 
-func (n *Node) serveLight(env *rpccore.Environment) error {
+func (n *Node) serveLight(env *rpccore.Environment, private []larkcast.Key) error {
 	l, err := n.lark.Listen(lightService)
 	if err != nil {
 		return err
@@ -41,9 +41,15 @@ func (n *Node) serveLight(env *rpccore.Environment) error {
 	routes, mux := env.GetRoutes(), http.NewServeMux()
 	maps.DeleteFunc(routes, func(name string, _ *rpcserver.RPCFunc) bool { return !slices.Contains(lightRoutes, name) })
 	rpcserver.RegisterRPCFuncs(mux, routes, n.log)
+	calls := rpcserver.PreChecksHandler(rpcserver.RecoverAndLogHandler(mux, n.log), &rpcserver.Config{MaxBodyBytes: maxLightRequest, MaxRequestBatchSize: 1})
 	server := &http.Server{
-		Handler: rpcserver.PreChecksHandler(rpcserver.RecoverAndLogHandler(mux, n.log),
-			&rpcserver.Config{MaxBodyBytes: maxLightRequest, MaxRequestBatchSize: 1}),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodConnect {
+				n.relayLight(w, r, private)
+			} else {
+				calls.ServeHTTP(w, r)
+			}
+		}),
 		ReadTimeout: lightTimeout, WriteTimeout: lightTimeout,
 	}
 	context.AfterFunc(n.ctx, func() { server.Close() })
@@ -67,7 +73,7 @@ func lightServers(c *config.StateSyncConfig) ([]larkcast.Key, error) {
 // awaitServer returns the index of a server that can be reached. CometBFT would give up before a new node has joined the network.
 func (n *Node) awaitServer(ctx context.Context, servers []larkcast.Key) (int, error) {
 	for i := 0; ; i = (i + 1) % len(servers) {
-		stream, err := n.lark.Dial(ctx, servers[i], lightService)
+		stream, err := n.dialLight(ctx, servers[i])
 		if err == nil {
 			stream.Close()
 			return i, nil
@@ -101,7 +107,7 @@ func (n *Node) forwardLight(ctx context.Context, servers []larkcast.Key) (urls [
 		}
 		urls = append(urls, "unix://"+l.Addr().String())
 		n.serve(l, func(local net.Conn) {
-			stream, err := n.lark.Dial(n.ctx, server, lightService)
+			stream, err := n.dialLight(n.ctx, server)
 			if err != nil {
 				n.log.Error("Cannot reach one of the rpc_servers", "key", server, "err", err)
 				return

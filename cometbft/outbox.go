@@ -117,13 +117,9 @@ func (n *Node) publish(rs *cstypes.RoundState) {
 }
 
 // submitProposal takes any number for a draft. Larkcast's numbers mean nothing to consensus, readers take siblings, and a
-// proposal that comes twice does no harm. So a number in the way is signed again, or done without,
-// and silent trusted nodes are not waited for.
+// proposal that comes twice does no harm. So a number in the way is signed again, or done without.
 func submitProposal(ctx context.Context, node *larkcast.Node, draft larkcast.Draft) error {
 	_, err := node.SubmitDraft(ctx, draft)
-	if errors.Is(err, larkcast.ErrNotReady) && hasNote(node, "key_awaits_trusted") && node.ForceReady(ctx) == nil {
-		_, err = node.SubmitDraft(ctx, draft)
-	}
 	if doubt, ok := errors.AsType[*larkcast.AmbiguousError](err); ok && doubt.Earlier == 0 {
 		draft.Seq = doubt.Next
 		_, err = node.SubmitDraft(ctx, draft)
@@ -147,17 +143,19 @@ func submitProposal(ctx context.Context, node *larkcast.Node, draft larkcast.Dra
 
 // broadcast tries to send for as long as Larkcast is not ready or busy, and other nodes have a use for the height.
 func (n *Node) broadcast(what string, height int64, send func() error) {
+	var err error
 	for height >= n.chain.frontier()-1 {
-		err := send()
+		err = send()
 		if err == nil || n.ctx.Err() != nil {
 			return
 		}
 		if errors.Is(err, larkcast.ErrTooLarge) {
-			n.log.Error("Too large to broadcast, so peers must ask for it", "what", what, "height", height, "err", err)
 			break
 		}
-		n.log.Debug("Cannot broadcast yet", "what", what, "height", height, "err", err)
 		pause(n.ctx, retryPause)
+	}
+	if err != nil {
+		n.log.Error("Cannot broadcast, so peers must ask for it", "what", what, "height", height, "err", err)
 	}
 	n.count(&n.stats.Dropped, 1)
 }

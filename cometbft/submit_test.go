@@ -21,6 +21,7 @@ func TestProposal_WaitsForNoSilentTrustedNode(t *testing.T) {
 		net := nodetest.New(t, 6)
 		net.Network.Confirmations = 2
 		net.Trust(net.Members[1:]...)
+		net.Members[0].Config.NoTrustedConfirmations = true // as Start sets it
 		m := net.StartAll()[0]
 		m.MustPublish([]byte("one"))
 		nodetest.Must(t, net.Members[4].Close())

@@ -869,6 +869,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Leftovers stopped all reposts](stuck-transactions-stop-all-reposts.md)
 - [A subscriber was deaf after an outage](subscriber-is-deaf-after-an-outage.md)
 - [The topic committed failed transactions again, with no fault](topic-commits-failed-transactions-again.md)
+- [Subscribers behind NAT in one subnet missed messages](subscribers-of-one-subnet-miss-messages.md)
 - [A topic could not be left after the API had restarted](topic-outlives-its-server.md)
 - [Two restarts committed posts again](two-restarts-commit-posts-again.md)
 - [A hidden validator with a topic gave its address away](validator-with-topic-leaks-address.md)
@@ -947,6 +948,8 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A sentry's restart had transactions committed twice](sentry-restart-commits-transactions-twice.md)
 - [A node with a fast clock had the topic's transactions committed again](fast-clock-repeats-the-topics-transactions.md)
 - [A resend in a cut was lost if all peers had been away, or the node's clock was behind](resend-through-peers-that-were-away.md)
+- [A node behind sentries could not state-sync](hidden-validator-cannot-state-sync.md)
+- [With its trusted nodes down, a CometBFT chain stopped broadcasting proposals](trusted-nodes-down-end-the-broadcast-of-proposals.md)
 - [A swap of peers committed a transaction twice](swaps-commit-twice.md)
 - [Transactions with nonces stuck for minutes](transactions-out-of-order.md)
 - [Two peers with the same backlog swapped or lost nonces](two-peers-swap-nonces.md)

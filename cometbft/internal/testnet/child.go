@@ -36,6 +36,9 @@ const (
 type Settings struct {
 	Comet               *config.Config
 	NetworkFile, Listen string
+	// Sentries and PrivatePeers are those of Larkcast.
+	Sentries     []string
+	PrivatePeers []larkcast.Key
 	// Native runs CometBFT on its own TCP layer, for comparison.
 	Native bool
 	// Mbit, unless it is 0, tells Larkcast the link's rate.
@@ -102,7 +105,7 @@ func (s Settings) run(ctx context.Context) error {
 	n, err := cometbft.Start(ctx, cometbft.Config{
 		Comet: s.Comet, App: proxy.NewLocalClientCreator(application), Logger: logger,
 		Larkcast: larkcast.Config{
-			DataDir: s.DataDir(), NetworkFile: s.NetworkFile, Listen: s.Listen, NoPortMapping: true,
+			DataDir: s.DataDir(), NetworkFile: s.NetworkFile, Listen: s.Listen, NoPortMapping: true, Sentries: s.Sentries, PrivatePeers: s.PrivatePeers,
 			UpMbit: s.Mbit, DownMbit: s.Mbit, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 		},
 	})

@@ -22,6 +22,9 @@ The connector gives the mempool one peer's transaction at a time.
 
 `TestNoncesThatComeFromSeveralPeersAtOnceKeepTheirOrder` has three peers send 4,000 nonces at once. Without the fix, both of two runs had a pair swapped.
 
+A model later ran the tester's scene again, three times: seven processes, one a validator behind a sentry, each took ten nonces a second and a failing transaction after every fifth, through seven random partitions of 3 to 20 s.
+All 27,811 were committed once, and every mempool emptied. That is under a third of the tester's number, so it does not prove the cause either.
+
 ## Cost
 
 An application that checks transactions in parallel no longer does so for those from peers.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -237,5 +238,17 @@ func TestMostTrustedNodesTellOfADeletedKeyAndSealAStolenOne(t *testing.T) {
 		}
 		_, err = thief.Publish(nodetest.Context(t), 0, []byte("stolen"))
 		wantError(t, err, larkcast.ErrNotListed)
+	})
+}
+
+func TestSealEndsAKeysVotes(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "is still a voter")
+	nodetest.Virtual(t, func(t *testing.T) {
+		m, stolen := nodetest.Running(t, 1)[0], newKeys(1)
+		must(t, m.SetMembers(larkcast.Members{Producers: newKeys(1), Voters: stolen, Retired: []larkcast.Retired{{Key: stolen[0], Sealed: true}}}))
+		if len(m.Members().Voters) > 0 {
+			t.Error("the sealed key is still a voter")
+		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -213,26 +214,39 @@ func TestSealGivesNoGapAboveItsEnd(t *testing.T) {
 	}
 }
 
-// Time has sealed the key, and its only holder lacks the last blocks, which have expired elsewhere.
+// readBelowMissing returns what a reader gets of 10 expired blocks, if time has sealed their key and their only holder lacks some later ones.
+func readBelowMissing(t *testing.T, missing int) (blocks int, gap stream.Event) {
+	w := newWorld(t, 6, 1)
+	reader, archive := w.nodes[5], w.nodes[4]
+	if err := archive.Store.Consumers.Create("keep", nil); err != nil {
+		t.Fatal(err)
+	}
+	w.history(1, 10, 100)
+	archive.kill()
+	w.nodes[0].publishMany(missing, 100)
+	w.run(5 * time.Second)
+	w.setNetwork(slices.Concat(w.nodes[:4], w.nodes[5:]), removing)
+	w.run(sealedAfter + time.Minute)
+	archive.restart(nil)
+	w.ready(archive)
+	return reader.firstGap()
+}
+
+// Every node keeps the last header.
 func TestSealedArchiveBelowMissingHeaders(t *testing.T) {
 	t.Parallel()
 	for missing, want := range map[int]struct{ blocks, gapLast int }{2: {10, 12}, 3: {0, 11}} {
-		w := newWorld(t, 6, 1)
-		reader, archive := w.nodes[5], w.nodes[4]
-		if err := archive.Store.Consumers.Create("keep", nil); err != nil {
-			t.Fatal(err)
-		}
-		w.history(1, 10, 100)
-		archive.kill()
-		w.nodes[0].publishMany(missing, 100)
-		w.run(5 * time.Second)
-		w.setNetwork(slices.Concat(w.nodes[:4], w.nodes[5:]), removing)
-		w.run(sealedAfter + time.Minute)
-		archive.restart(nil)
-		w.ready(archive)
-		if blocks, gap := reader.firstGap(); blocks != want.blocks || gap.Last != uint64(want.gapLast) {
+		if blocks, gap := readBelowMissing(t, missing); blocks != want.blocks || gap.Last != uint64(want.gapLast) {
 			t.Errorf("with %d missing, %d blocks come, and a gap from %d to %d", missing, blocks, gap.Seq, gap.Last)
 		}
+	}
+}
+
+func TestSealedArchiveComesBelowAWideHole(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "of the archive's blocks come")
+	if blocks, _ := readBelowMissing(t, 3); blocks < 10 {
+		t.Errorf("%d of the archive's blocks come", blocks)
 	}
 }
 
@@ -274,5 +288,17 @@ func TestRetiredTooEarlyKeepsWhatTrustedNodesHold(t *testing.T) {
 		if a.rejoin(n); !n.holds(a.history...) {
 			t.Errorf("node %d is ready with %v", n.index, n.Store.Ranges(a.nodes[0].key))
 		}
+	}
+}
+
+func TestRetiredTooEarlyWithoutTrustedNodes(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "lacks the confirmed blocks")
+	w := newWorld(t, 5, 1)
+	history, joiner := w.history(1, 3, 100), w.nodes[4]
+	w.setNetwork(w.nodes, func(n *network.Network) { n.Producers, n.Retired = nil, []network.Retired{network.EndAt(history[0])} })
+	joiner.restart(memfs.New())
+	if w.run(30 * time.Second); !joiner.holds(history...) {
+		t.Error("the joiner lacks the confirmed blocks above the end")
 	}
 }

@@ -21,3 +21,10 @@ Positions go on seeing such a block. So it is owed as any sibling is, and a cons
 ## Cost
 
 The producer's later blocks wait for that search. A reader that accepts the gap does not get the block if it turns up later.
+
+## Two faults of the first fix
+
+The lab's schedules failed with `false_gap`, 14 in 100, and the fix had been merged without them.
+
+- A block whose file a start found missing had no lineage in memory. So it seemed owed to readers that had had it, and again after each gap: `TestAVersionWhoseFileHasGoneIsNotOwedToAReaderThatHadIt`.
+- A block that was lost everywhere and then replaced ended streams with a gap, where the replacement is meant to let them go on. A replaced block that is still retained is now fetched as before, without holding a stream: `TestAReplacementGetsAStreamPastALostBlock`.

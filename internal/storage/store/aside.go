@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/blocklog"
@@ -39,6 +40,8 @@ type aside struct {
 	*entry
 	why   fault
 	tries int // reads since then
+	// retained says that it had not expired then, so peers that have it list it unasked.
+	retained bool
 }
 
 // setAside takes an entry out of the index, and reports whether it was still there.
@@ -60,18 +63,19 @@ func (s *Store) setAside(e *entry, why fault) (done bool) {
 }
 
 // keepAside remembers an entry that is not in the index.
-func (h *history) keepAside(e *entry, why fault) {
+func (h *history) keepAside(e *entry, why fault, retained bool) {
 	if h.aside == nil {
 		h.aside = map[uint64][]*aside{}
 	}
-	h.aside[e.Header.Seq] = append(h.aside[e.Header.Seq], &aside{entry: e, why: why})
+	e.lineage = e.Header.LongLineage() // one that a start finds missing has never been in the index
+	h.aside[e.Header.Seq] = append(h.aside[e.Header.Seq], &aside{entry: e, why: why, retained: retained})
 	e.Segment.Aside++
 	e.Segment.Damaged.Store(true)
 }
 
 // reportAside is keepAside for a block that is to be fetched again.
 func (x *index) reportAside(h *history, e *entry, why fault) {
-	h.keepAside(e, why)
+	h.keepAside(e, why, !x.expiredBy(e, env.Never))
 	if len(x.damaged) < maxDamaged {
 		x.damaged = append(x.damaged, e.Header)
 	}
@@ -100,11 +104,13 @@ func (s *Store) MayReturn(producer ident.Key, first, last uint64) bool {
 
 // hiddenAside returns the blocks from first to last that are set aside while other versions hold their numbers. They leave
 // no hole, so positions go on seeing them: a stream waits for one that its reader lacks, and a consumer keeps it.
+// A retained block that has been replaced is left out: a replacement is how streams get past a block that is lost everywhere.
 func (h *history) hiddenAside(first, last uint64) (hidden []*entry) {
 	add := func(seq uint64) {
 		for _, a := range h.aside[seq] {
 			known := func(e *entry) bool { return e.Header.SameBlock(a.Header) }
-			if len(h.versions(seq)) > 0 && h.withHash(seq, a.Header.Hash) == nil && !slices.ContainsFunc(hidden, known) {
+			replaced := a.retained && slices.ContainsFunc(h.versions(seq), func(e *entry) bool { return e.Header.Replaces })
+			if len(h.versions(seq)) > 0 && !replaced && h.withHash(seq, a.Header.Hash) == nil && !slices.ContainsFunc(hidden, known) {
 				hidden = append(hidden, a.entry)
 			}
 		}

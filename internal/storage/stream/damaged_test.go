@@ -51,6 +51,39 @@ func TestADamagedVersionThatNobodyHasIsAGap(t *testing.T) {
 	expect(t, stream.Follow(s, parsed(t, gap.Position(), gap.Lineage())), "a3")
 }
 
+func TestAVersionWhoseFileHasGoneIsNotOwedToAReaderThatHadIt(t *testing.T) {
+	disk := memfs.New()
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, alice[:2]...)
+	st.Must(t, s.Close())
+	st.Must(t, disk.Remove("0000000000000001.seg"))
+	s = st.Open(t, disk)
+	st.Save(t, s, 0, alice[0], fork[0])
+	expect(t, stream.Follow(s, reached(t, []store.Item{alice[0], alice[1], fork[0]})), "")
+	if wanted := s.Leases.WantedVersions(); len(wanted) > 0 {
+		t.Errorf("the store wants %v", wanted)
+	}
+}
+
+func TestAReplacementGetsAStreamPastALostBlock(t *testing.T) {
+	disk := memfs.New()
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, alice[:2]...)
+	loseBlocks(t, s, disk)
+	replacement := store.Item{Header: new(*fork[0].Header), Body: fork[0].Body}
+	replacement.Header.Replaces = true
+	st.Save(t, s, 0, alice[0], replacement, st.Extend(st.After(replacement), "fork", 1)[0])
+	f, blocks := stream.Follow(s, nil), 0
+	for e, ok := f.Next(); ok; e, ok = f.Next() {
+		if e.Kind == stream.Block {
+			blocks++
+		}
+	}
+	if blocks != 3 {
+		t.Errorf("the stream stands after %d blocks", blocks)
+	}
+}
+
 func TestAConsumerKeepsADamagedVersionThatItLacks(t *testing.T) {
 	s := forkedAndRotten(t, fork[0])
 	at := reached(t, alice[:3])

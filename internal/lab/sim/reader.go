@@ -58,7 +58,7 @@ func (h *host) read(b record.Block) {
 }
 
 var absences = map[chain.Absence]record.Answer{
-	chain.NotReady: record.NotReady, chain.Fetching: record.Fetching, chain.Expired: record.Expired,
+	chain.NotReady: record.NotReady, chain.Surveying: record.NotReady, chain.Fetching: record.Fetching, chain.Expired: record.Expired,
 	chain.Skipped:    record.Fetching,
 	chain.NotYetHere: record.NotYet, chain.OtherHash: record.Absent, chain.Closed: record.NotYet, chain.Excluded: record.Fetching,
 }

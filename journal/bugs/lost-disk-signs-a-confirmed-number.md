@@ -14,7 +14,7 @@ The hold needs no record: the store already says whether it made the latest bloc
 
 The fix had a bug of its own, which a run with faults on real processes found. Such a read asked the node why it was not ready, got no error, and panicked in its handler. `TestLostDisk_ReadAboveTheHeadIsNotReady` shows that.
 
-**Cost.** One round trip before the first block after a restore or a failover. With two of five down, that block needs `force-ready`, again after a restart that comes before it. The CometBFT connector does so by itself, after 5 s. Votes never wait.
+**Cost.** One round trip before the first block after a restore or a failover. With two of five down, that block needs `force-ready`, again after a restart that comes before it. The CometBFT connector asks for no trusted confirmations, and so is not held. Votes never wait.
 
 **Left.** A key that no answer knows, as before its first block has spread, and an old disk of which no peer shows a later header, still need a guard. So do networks that need fewer than two trusted receipts.
 

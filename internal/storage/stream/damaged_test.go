@@ -54,12 +54,12 @@ func TestADamagedVersionThatNobodyHasIsAGap(t *testing.T) {
 func TestAVersionWhoseFileHasGoneIsNotOwedToAReaderThatHadIt(t *testing.T) {
 	disk := memfs.New()
 	s := st.Open(t, disk)
-	st.Save(t, s, 0, alice[:2]...)
+	st.Save(t, s, 0, alice[0], fork[0])
 	st.Must(t, s.Close())
 	st.Must(t, disk.Remove("0000000000000001.seg"))
 	s = st.Open(t, disk)
-	st.Save(t, s, 0, alice[0], fork[0])
-	expect(t, stream.Follow(s, reached(t, []store.Item{alice[0], alice[1], fork[0]})), "")
+	st.Save(t, s, 0, alice[:3]...)
+	expect(t, stream.Follow(s, reached(t, []store.Item{alice[0], alice[1], alice[2], fork[0]})), "")
 	if wanted := s.Leases.WantedVersions(); len(wanted) > 0 {
 		t.Errorf("the store wants %v", wanted)
 	}

@@ -33,3 +33,8 @@ The first checker was wrong once: it wanted a rejected last block at a node with
 It was wrong twice more, as the first fixes showed. It counted headers, also of keys that were not sealed, and now counts a sealed key's questions, of which a node that lacks part of a history may ask each peer two in 20 s.
 And a reader's time now counts from its last gap, since each takes a search.
 Searches for readers, and their Lists below the base, are now left out of that count, which fails only if four spells of 20 s in a row are noisy. A gap for a block of which only the header is left takes a minute, a second one behind a sentry, and such searches take turns. So a reader has 140 s from the last gap of any reader.
+
+## Results after the fixes
+
+With that checker, 28 of the first 40 seeds fail on `dfdd41a6`. Of about 1,950 fresh ones (5001 to 5400, 9001 to 9600, and most of 20001 to 21000), two fail, and none saves a block past a seal.
+Seed 20937 is the known issue of a corrected label that expires while a node is away, which needs no seal. In seed 20998 a node asks 39 times in 20 s, after the retention. That one is not traced.

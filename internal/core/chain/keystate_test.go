@@ -302,3 +302,28 @@ func TestRetiredTooEarlyWithoutTrustedNodes(t *testing.T) {
 		t.Error("the joiner lacks the confirmed blocks above the end")
 	}
 }
+
+// The node passes the rejected block, and is away from then until the correction has expired.
+func TestExpiredCorrectionGivesAGap(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "neither the corrected block nor a gap")
+	w, producer := rejectingWorld(t, 6)
+	away, body := w.nodes[5], w.body(100)
+	producer.submit(chain.Request{Body: body, Label: "bad"})
+	w.spread(producer.publish(100))
+	w.run(5 * time.Second)
+	w.stopWhile([]*node{away}, func() {
+		w.confirm(producer.submit(chain.Request{Seq: 1, Body: body, Replace: true}))
+		w.run(sealedAfter + time.Minute)
+	})
+	f, told := stream.Follow(away.Store, nil), false
+	for range 90 {
+		w.run(time.Second)
+		told = told || slices.ContainsFunc(events(f), func(e stream.Event) bool {
+			return isGap(e) || e.Kind.HasBlock() && e.Kind != stream.Rejected && e.Seq == 1
+		})
+	}
+	if !told {
+		t.Error("the reader gets neither the corrected block nor a gap")
+	}
+}

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -125,11 +127,39 @@ func (f *Follower) miss(l *lane, e store.ExpiredEnd) {
 // seek has an end's block fetched if the reader surely lacks it: any other would be repeated each time that it expires.
 func (l *lane) seek(e store.ExpiredEnd) {
 	_, surely := l.Missed(e.Header)
-	if surely && e.Last == 0 && !l.Had(e.Position()) && !slices.Contains(l.expired.sought, e.Position()) {
-		l.expired.sought = append(l.expired.sought, e.Position())
+	if surely && e.Last == 0 && !l.Had(e.Position()) {
+		l.expired.sought = including(l.expired.sought, e.Position())
 	}
-	if l.isOwed(e) && !slices.Contains(l.expired.owed, e.Position()) {
-		l.expired.owed = append(l.expired.owed, e.Position())
+	if l.isOwed(e) {
+		l.expired.owed = including(l.expired.owed, e.Position())
+	}
+}
+
+func including(blocks []store.Position, p store.Position) []store.Position {
+	if slices.Contains(blocks, p) {
+		return blocks
+	}
+	return append(blocks, p)
+}
+
+// owe has a block fetched, and named in a gap if nobody supplies it.
+func (x *expired) owe(p store.Position) {
+	if !slices.Contains(x.owed, p) {
+		x.sought, x.owed = including(x.sought, p), append(x.owed, p)
+	}
+}
+
+// noteExpiredParent comes before a lane takes a block. The branch that a key went on with has no record, so only its next
+// block shows that the reader has missed one. A parent inside the window is left to the node's own search, and one whose
+// number has a replacement may never have left its producer. The end of a side branch is judged by its record.
+func (f *Follower) noteExpiredParent(l *lane, child *block.Header) {
+	p := position.ParentOf(child)
+	onBranch := child.Seq > l.Seq || l.StillLacks(store.Position{Producer: child.Producer, Seq: child.Seq, Hash: child.Hash})
+	if p == l.Position || !onBranch || f.store.FindHeader(p.Producer, p.Seq, p.Hash) != nil {
+		return
+	}
+	if f.store.Leases.Overdue(p.Producer, p.Seq) && f.store.Replacement(p.Producer, p.Seq) == nil && l.LacksParent(child) {
+		l.expired.owe(p)
 	}
 }
 
@@ -167,6 +197,11 @@ func (f *Follower) seekVersions(l *lane) {
 		f.store.Leases.WantSiblings(l.Producer)
 	}
 	parents, unheld := l.Orphans()
+	for _, p := range parents {
+		if l.StillLacks(p) { // an earlier stream may have closed during the search
+			l.expired.owe(p)
+		}
+	}
 	parents = slices.DeleteFunc(parents, func(p store.Position) bool { return !f.store.Leases.FetchedOnRequest(p.Producer, p.Seq) })
 	var children []store.Position
 	for _, seq := range unheld {

@@ -31,6 +31,7 @@ type Gaps struct {
 
 	sought   []*log.Log              // those with such blocks
 	searches map[*log.Log]*gapSearch // for the lowest hole of each, unless the node is starting
+	versions []*versionGap
 	private  peer.Slot[map[ident.Key]privateSearch]
 	passed   passedSearches
 	// latest is the last search that has found a gap or made way for one of bodies, at latestAt, or nil.
@@ -119,6 +120,8 @@ func (q *inquiry) gone(now env.Time) bool {
 // Invariant: hole.Last only falls, and lies below every later block that a peer has named and that the node may take.
 type gapSearch struct {
 	hole store.Hole
+	// only, unless it is zero, is the hash of the one version that is sought. The hole is then that number.
+	only ident.Hash
 	// lacked is the hole's Last before any answer.
 	lacked uint64
 	// bodies says that peers have passed the hole's blocks, and that no holder was found. They are then asked to list only what they can serve.
@@ -228,11 +231,22 @@ func (gs *Gaps) reviewGap(l *log.Log, s *gapSearch) {
 		gs.node.Store.Leases.Yield(s.hole)
 		gs.node.Store.NoteSkipHeldUp(l.Key, first)
 	}
+	if gs.findsGone(l, s) {
+		if gs.node.Store.Leases.SetGone(s.hole); s.bodies {
+			gs.wants.NoteLost(l)
+		}
+		delete(gs.searches, l)
+	}
+}
+
+// findsGone asks the peers that are due, and reports whether the search has ended in vain.
+func (gs *Gaps) findsGone(l *log.Log, s *gapSearch) bool {
+	first := s.hole.First
 	lapsed := gs.bases.lapsed(&s.veto, l, first, vetoFor)
-	fetching := gs.wants.Owes(l, first, first) && gs.node.Now()-s.veto.since < offerPatience
-	if fetching || len(gs.node.Store.Headers(l.Key, first)) > 0 {
+	fetching := gs.owesFirst(l, s) && gs.node.Now()-s.veto.since < offerPatience
+	if fetching || gs.hasVersion(l, first, s.only) {
 		s.decided = 0
-		return
+		return false
 	}
 	if s.inquiries == nil {
 		gs.begin(l, s)
@@ -240,12 +254,12 @@ func (gs *Gaps) reviewGap(l *log.Log, s *gapSearch) {
 	gs.addInquiries(l, s)
 	gs.inquire(l, s)
 	if gs.lookUpArchives(s) != nil || !gs.nobodySupplies(l, s, lapsed) || gs.awaitsDisk(l, first, s.hole.Last) || gs.node.AwaitsPrivatePeer() {
-		return
+		return false
 	}
 	if s.unnamed {
 		last, settled := gs.endings.UnnamedThrough(l, first)
 		if !settled {
-			return
+			return false
 		}
 		s.hole.Last = min(s.hole.Last, last)
 	}
@@ -254,13 +268,11 @@ func (gs *Gaps) reviewGap(l *log.Log, s *gapSearch) {
 	if !s.wide && !gs.node.Table.BehindSentries() { // a sentry has searched widely before it says no
 		s.wide, outdated = true, env.Never
 	}
-	if !gs.askAgain(s, outdated) && s.archivesAt != env.Never {
-		if gs.node.Store.Leases.SetGone(s.hole); s.bodies {
-			gs.wants.NoteLost(l)
-		}
-		delete(gs.searches, l)
-		gs.latest, gs.latestAt = s, gs.node.Now()
+	if gs.askAgain(s, outdated) || s.archivesAt == env.Never {
+		return false
 	}
+	gs.latest, gs.latestAt = s, gs.node.Now()
+	return true
 }
 
 // begin makes a search's first inquiries. One that follows on another goes on from what that has seen: a node that
@@ -400,6 +412,9 @@ func (gs *Gaps) sendInquiry(l *log.Log, s *gapSearch, q *inquiry) {
 		wait = log.GoneAfter / 2 // nothing can be fetched, and this may last for the whole retention
 	}
 	list := &wire.List{Producer: l.Name, Nonce: q.nonce, Search: true, Wide: s.wide, Bodies: s.bodies, Spans: []wire.Span{{First: s.hole.First, Last: q.last}}}
+	if list.Hash = s.only; s.only != (ident.Hash{}) && gs.node.Table.BehindSentries() {
+		list.Search, list.Wide = false, true // a sentry of an earlier release would begin its search for the producer's hole again
+	}
 	q.unanswered, q.asked = q.unanswered+1, gs.node.Now()
 	q.list = ask.Ask(gs.node.Asker, to, ask.Question[*wire.Headers]{
 		Tries: 1, Delay: max(0, wait-to.Timeout()),
@@ -445,7 +460,7 @@ func (gs *Gaps) noteReply(l *log.Log, s *gapSearch, q *inquiry, m *wire.Headers)
 		return
 	}
 	// A block that this node does not take is not gone either. One that the peer has passed is, once no holder can be found.
-	usable := !lowest.Bare && !gs.endings.Unprovable(l, q.peer, h) && (!lowest.Passed || !s.bodies)
+	usable := !lowest.Bare && !gs.shutsOut(l, s, q.peer, h) && !gs.endings.Unprovable(l, q.peer, h) && (!lowest.Passed || !s.bodies)
 	unnamed := !lowest.Bare && gs.endings.Unnamed(l, h)
 	q.unanswered, s.unnamed = 0, s.unnamed || unnamed
 	endHoleAt := func(last uint64) {

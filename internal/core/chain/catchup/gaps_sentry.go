@@ -31,6 +31,9 @@ func (gs *Gaps) searchedFor(from *peer.Peer, m *wire.List) bool {
 	if len(m.Spans) != 1 {
 		return true
 	}
+	if m.Hash != (ident.Hash{}) {
+		return gs.searchedVersionFor(from, m)
+	}
 	l := cmp.Or(gs.logs.Named(m.Producer), gs.logs.Find(m.Producer))
 	if l == nil {
 		return gs.askedContacts(from, m)
@@ -84,7 +87,7 @@ func (s *passedSearch) offered(now env.Time) bool {
 // askedOwnPeers has a node fetch what another seeks from its private peers, and in a wide search from its contacts.
 // It reports whether the List can be answered: each of them has said no or is gone, or the lowest block that they have is here.
 func (gs *Gaps) askedOwnPeers(from *peer.Peer, l *log.Log, m *wire.List) bool {
-	if len(m.Spans) != 1 || l != nil && len(gs.node.Store.Headers(l.Key, m.Spans[0].First)) > 0 {
+	if len(m.Spans) != 1 || l != nil && gs.hasVersion(l, m.Spans[0].First, m.Hash) {
 		return true
 	}
 	if gs.node.AwaitsPrivatePeer() {
@@ -109,11 +112,11 @@ func (gs *Gaps) askedOwnPeers(from *peer.Peer, l *log.Log, m *wire.List) bool {
 	if l == nil { // it cannot fetch the blocks, but they are not gone while one of those has them
 		return gs.passOn(s, gs.node.Table.Private())
 	}
-	if s.held != 0 && len(gs.node.Store.Headers(l.Key, s.held)) > 0 {
+	if s.held != 0 && gs.hasVersion(l, s.held, m.Hash) {
 		return true
 	}
-	// A block that this node will not take is no offer, since it could never hand that on.
-	if s.shown != nil && gs.endings.Unprovable(l, s.holder, &s.shown.Header) {
+	// A block that this node will not take is no offer, since it could never hand that on. A peer's word lifts no cap on versions.
+	if s.shown != nil && (gs.endings.Unprovable(l, s.holder, &s.shown.Header) || !gs.node.Store.Accepts(&s.shown.Header)) {
 		if !slices.Contains(s.lacking, s.holder) {
 			s.lacking = append(s.lacking, s.holder)
 		}
@@ -124,7 +127,7 @@ func (gs *Gaps) askedOwnPeers(from *peer.Peer, l *log.Log, m *wire.List) bool {
 		peers = slices.Concat(peers, gs.stillToAsk(s, further))
 	}
 	if s.offered(gs.node.Now()) {
-		gs.node.Store.Leases.Want(s.asker, l.Key, s.held)
+		gs.fetchOffered(l, s)
 	}
 	return gs.passOn(s, peers)
 }
@@ -181,7 +184,7 @@ func (gs *Gaps) passOn(s *passedSearch, peers []*peer.Peer) (none bool) {
 		// Time alone says nothing, since the budget may have kept the Lists back.
 		gone := s.sent[p] >= int(log.GoneAfter/log.TickEvery) && now-max(s.began, p.Heard) >= log.GoneAfter
 		none = none && (gone || s.sent[p] > maxUnanswered)
-		list := &wire.List{Producer: s.theirs.Producer, Nonce: s.nonce, Search: true, Far: s.theirs.Wide, Spans: s.theirs.Spans}
+		list := &wire.List{Producer: s.theirs.Producer, Nonce: s.nonce, Search: true, Far: s.theirs.Wide, Spans: s.theirs.Spans, Hash: s.theirs.Hash}
 		if gs.node.Spend(s.from, uplink.WireSize(list)) && gs.node.Uplink.Send(p, wire.Control, list) {
 			s.sent[p]++
 		}
@@ -217,7 +220,7 @@ func (all *passedSearches) drop(from *peer.Peer, match func(*passedSearch) bool)
 func (gs *Gaps) passedSearchOf(from *peer.Peer, m *wire.List) *passedSearch {
 	all, now := &gs.passed, gs.node.Now()
 	old := all.byPeer.Get(from)[passedName{m.Producer, m.Nonce}]
-	if old != nil && old.theirs.Spans[0] == m.Spans[0] {
+	if old != nil && old.theirs.Spans[0] == m.Spans[0] && old.theirs.Hash == m.Hash {
 		old.repeated = now
 		return old
 	}
@@ -227,7 +230,7 @@ func (gs *Gaps) passedSearchOf(from *peer.Peer, m *wire.List) *passedSearch {
 		return nil
 	}
 	s := &passedSearch{
-		from: from, theirs: &wire.List{Producer: m.Producer, Nonce: m.Nonce, Search: true, Wide: m.Wide, Spans: slices.Clone(m.Spans)},
+		from: from, theirs: &wire.List{Producer: m.Producer, Nonce: m.Nonce, Search: true, Wide: m.Wide, Spans: slices.Clone(m.Spans), Hash: m.Hash},
 		nonce: gs.node.ListNonce(), began: now, repeated: now, asker: gs.node.Store.Leases.NewAsker(), sent: map[*peer.Peer]int{},
 	}
 	if all.byPeer.Get(from) == nil {
@@ -264,7 +267,7 @@ func (gs *Gaps) NotePassedReply(from *peer.Peer, m *wire.Headers, answer func(*p
 	}
 	h, span := &entries[0].Header, s.theirs.Spans[0]
 	sought := wire.ProducerOf(h.Producer) == m.Producer && span.First <= h.Seq && h.Seq <= min(span.Last, cmp.Or(s.held, log.MaxSeq))
-	if sought && gs.node.GenuineFrom(from, h) {
+	if sought && isVersion(h, s.theirs.Hash) && gs.node.GenuineFrom(from, h) {
 		s.held, s.holder, s.shown = h.Seq, from, new(entries[0])
 	}
 }

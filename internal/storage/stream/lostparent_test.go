@@ -1,0 +1,59 @@
+package stream_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/storage/store"
+	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+// crossing returns a store that has kept blocks 1 to 7 for a consumer, and has just got block 8 of a branch that left them at 5.
+func crossing(t *testing.T, changes ...func(*store.Item)) (s *store.Store, at stream.Cursor, other []store.Item) {
+	own, other := signed(7, changes...), signed(8, otherBytes(5, 8))
+	s = storeWith(t, own...)
+	st.Must(t, s.Consumers.Create("app", nil))
+	st.Must(t, s.Prune(st.Retention))
+	st.Save(t, s, st.Retention, other[7])
+	return s, reached(t, own), other
+}
+
+func TestLostParent_IsAGap(t *testing.T) {
+	for _, resumes := range []bool{false, true} {
+		s, at, other := crossing(t)
+		f := stream.Follow(s, at)
+		got := expect(t, f, "conflict(a7) a8'")
+		if resumes {
+			f = stream.Follow(s, parsed(t, got[1].Position(), got[1].Lineage()))
+			expect(t, f, "conflict(a7)")
+		}
+		s.Leases.SetVersionGone(st.After(other[6]))
+		gap := expect(t, f, "gap(a7-7)")[0]
+		f = stream.Follow(s, stream.Cursor{gap.Mark})
+		s.Leases.SetVersionGone(st.After(other[6]))
+		expect(t, f, "conflict(a7)")
+	}
+}
+
+func TestLostParent_OfAFetchedParentIsAGap(t *testing.T) {
+	s, at, other := crossing(t)
+	f := stream.Follow(s, at)
+	expect(t, f, "conflict(a7) a8'")
+	other[6].Old, other[6].Age = true, st.Retention
+	st.Save(t, s, st.Retention, other[6])
+	expect(t, f, "conflict(a6) +a7'")
+	if wanted := s.Leases.WantedVersions(); !slices.Equal(wanted, []store.Position{st.After(other[5])}) {
+		t.Fatalf("the store wants %v", wanted)
+	}
+	s.Leases.SetVersionGone(st.After(other[5]))
+	expect(t, f, "gap(a6-6)")
+}
+
+func TestLostParent_ThatWasReplacedIsNoGap(t *testing.T) {
+	s, at, other := crossing(t, func(item *store.Item) { item.Header.Replaces = item.Header.Seq == 7 })
+	f := stream.Follow(s, at)
+	expect(t, f, "conflict(a7) a8'")
+	s.Leases.SetVersionGone(st.After(other[6]))
+	expect(t, f, "")
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/blocklog"
 )
 
@@ -27,6 +28,9 @@ type run struct {
 	Reach  time.Duration `json:"reach_ns,omitempty"`
 	// Step is how far the wall clock was set forward during the run.
 	Step time.Duration `json:"step_ns,omitempty"`
+	// InTouch and Outlived are what SetInTouch has recorded during the run, and SetOutlived after it.
+	InTouch  bool                 `json:"in_touch,omitempty"`
+	Outlived map[ident.Key]uint64 `json:"outlived,omitempty"`
 }
 
 // stopBefore returns the time between a run and a later one, which is negative if the wall clock went back. Nothing shows
@@ -84,6 +88,7 @@ func (x *index) beginRun(wall time.Time) {
 	reach := x.window
 	if len(x.runs) > 0 {
 		last := x.runs[len(x.runs)-1]
+		x.stoppedInTouch = last.InTouch
 		x.lastStop = max(0, last.stopBefore(run{Clock: x.clock, Wall: wall}))
 		if last.Window > 0 {
 			reach = min(reach, min(last.Window, last.Reach+x.clock-last.Clock)+x.lastStop)
@@ -105,7 +110,7 @@ func (x *index) downtime(clock time.Duration) (total time.Duration) {
 }
 
 func (x *index) downtimeOf(e *entry) time.Duration {
-	return e.Downtime + x.downtime(env.Never) - x.downtime(e.Saved)
+	return max(e.Downtime+x.downtime(env.Never)-x.downtime(e.Saved), x.leastDowntime(e))
 }
 
 // ageWithDowntime returns a block's age by the wall clock.

@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -25,6 +26,8 @@ type Keeper struct {
 	failed  bool      // the last change did
 	faultAt *env.Time // when a read of the disk last failed, or nil
 	reviser *env.Timer
+	// outlived is what ReviewStop has found, until the store has it.
+	outlived map[ident.Key]uint64
 }
 
 // Holds is the blocks of the keys that sign here, as far as the store must not simply lose them.
@@ -66,6 +69,9 @@ func (kp *Keeper) Run() {
 	}
 	if change == nil && kp.node.Store.DeparturesUnwritten(now) {
 		change = func() error { return kp.node.Store.SyncDepartures(now) }
+	}
+	if change == nil {
+		change = kp.unsavedStop()
 	}
 	// A full disk must not keep the node from the pruning that would cure it.
 	prunes, start := kp.pruneDue(), kp.node.Pruned.ForStart

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+// A wall clock that has stood still during a stop makes old blocks look fresh. The node's peers know better: if they had its
+// blocks at the stop, and have since pruned the next one too, all of those have expired. See journal/bugs/slow-clock-revives-expired-blocks.md.
+
+// InTouch reports what SetInTouch has recorded in this run.
+func (s *Store) InTouch() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.index.runs) > 0 && s.index.runs[len(s.index.runs)-1].InTouch
+}
+
+// SetInTouch records whether the node is up to date with most of the peers that it remembers.
+func (s *Store) SetInTouch(inTouch bool) error {
+	return s.changeRun(0, func(r *run) { r.InTouch = inTouch })
+}
+
+// MeasuresStops reports whether the store was given a wall clock.
+func (s *Store) MeasuresStops() bool { return !s.opts.Wall.IsZero() }
+
+// Outlives reports whether peers whose histories begin at a base have pruned the block after all that this store had of a
+// producer at its last stop, in touch with them, while the last of those counts as inside the window here.
+func (s *Store) Outlives(producer ident.Key, base uint64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	x, h := s.index, s.index.of(producer)
+	if !x.stoppedInTouch || len(x.runs) < 2 || base < 2 {
+		return false
+	}
+	earlier := func(e *entry) bool { return e.Saved <= x.runs[len(x.runs)-1].Clock }
+	i := h.search(base - 1)
+	return i > 0 && earlier(h.entries[i-1]) && x.ageWithDowntime(h.entries[i-1]) <= x.window && (i == len(h.entries) || !earlier(h.entries[i]))
+}
+
+// SetOutlived records, for some producers, a base that Outlives their blocks from before this run.
+// Those then have a Downtime of the whole retention at least, which expires nothing here.
+func (s *Store) SetOutlived(bases map[ident.Key]uint64) error {
+	return s.changeRun(1, func(r *run) {
+		all := map[ident.Key]uint64{}
+		maps.Copy(all, r.Outlived)
+		maps.Copy(all, bases)
+		r.Outlived = all
+	})
+}
+
+// changeRun durably changes the run that lies some way back from this one.
+func (s *Store) changeRun(back int, change func(*run)) error {
+	return s.write(func() error {
+		state := s.heads()
+		state.Runs = slices.Clone(s.index.runs)
+		change(&state.Runs[len(state.Runs)-1-back])
+		return s.writeHeads(state)
+	})
+}
+
+// leastDowntime returns the downtime that peers have shown a block to have.
+func (x *index) leastDowntime(e *entry) time.Duration {
+	for i := len(x.runs) - 1; i > 0 && e.Saved <= x.runs[i].Clock; i-- {
+		if e.Header.Seq < x.runs[i-1].Outlived[e.Header.Producer] {
+			return x.retention
+		}
+	}
+	return 0
+}

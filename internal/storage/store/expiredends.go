@@ -49,6 +49,19 @@ func Contests(rival, h *block.Header) bool {
 	return rival.Producer == h.Producer && (beside || above)
 }
 
+// RivalOf returns the first of some headers that Contests an end, or nil. A replacement contests itself, but names no other version, so it comes last.
+func RivalOf(end *block.Header, headers []*block.Header) *block.Header {
+	for _, h := range headers {
+		if !h.SameBlock(end) && Contests(h, end) {
+			return h
+		}
+	}
+	if Contests(end, end) {
+		return end
+	}
+	return nil
+}
+
 // Position names the record's block.
 func (e ExpiredEnd) Position() Position {
 	return Position{Producer: e.Header.Producer, Seq: e.Header.Seq, Hash: e.Header.Hash}
@@ -254,8 +267,8 @@ func (r *retention) recordEnds(h *history, passed []*entry) {
 		}
 		// The best rival is one from which the key went on: a reader of this branch is told of it.
 		near := headersOf(append(slices.DeleteFunc(slices.Clone(h.versions(seq)), h.deadEnd), h.entries[h.search(seq):h.search(seq+2)]...))
-		rival := slices.IndexFunc(near, func(rival *block.Header) bool { return Contests(rival, e.Header) })
-		if rival < 0 && !reused {
+		rival := RivalOf(e.Header, near)
+		if rival == nil && !reused {
 			continue
 		}
 		top := min(h.beforeBase.Seq, h.latest.Seq)
@@ -265,11 +278,11 @@ func (r *retention) recordEnds(h *history, passed []*entry) {
 				break
 			}
 		}
-		if rival < 0 {
+		if rival == nil {
 			h.reused.add(ExpiredEnd{Header: e.Header, Rival: e.Header, Top: top, Until: h.latest.Seq})
 		} else {
 			h.ends.add(ExpiredEnd{
-				Header: e.Header, Rival: near[rival], Top: top, Until: h.latest.Seq, Passed: e.Passed, Beside: h.beside(e.Header, top), Apart: h.apart(e.Header),
+				Header: e.Header, Rival: rival, Top: top, Until: h.latest.Seq, Passed: e.Passed, Beside: h.beside(e.Header, top), Apart: h.apart(e.Header),
 			})
 		}
 	}

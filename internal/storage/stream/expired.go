@@ -69,9 +69,13 @@ func (l *lane) witnessed(e store.ExpiredEnd) bool {
 
 // lacksRival reports whether the reader's own branch runs through an end, and it has not had the version beside it.
 // The key went on from that one, so it may have no record of its own.
+// If that version had expired before the end, the record has the block that follows it.
 func (l *lane) lacksRival(e store.ExpiredEnd) bool {
+	if e.Rival.Seq > e.Header.Seq {
+		return l.AvoidedParent(e.Rival)
+	}
 	rival := store.ExpiredEnd{Header: e.Rival}.Position()
-	return rival.Seq == e.Header.Seq && rival != e.Position() && l.CameBy(e.Header) && l.Avoided(e.Rival) && !l.Handed(rival)
+	return rival != e.Position() && l.CameBy(e.Header) && l.Avoided(e.Rival) && !l.Handed(rival)
 }
 
 // judgeExpired finds out which of the ends up to a lane's number its reader may have missed.
@@ -158,7 +162,8 @@ func (f *Follower) noteExpiredParent(l *lane, child *block.Header) {
 	if p == l.Position || !onBranch || f.store.FindHeader(p.Producer, p.Seq, p.Hash) != nil {
 		return
 	}
-	if f.store.Leases.Overdue(p.Producer, p.Seq) && f.store.Replacement(p.Producer, p.Seq) == nil && l.LacksParent(child) {
+	if f.store.Leases.Overdue(p.Producer, p.Seq) && f.store.Replacement(p.Producer, p.Seq) == nil && l.AvoidedParent(child) {
+		l.NoteLacking(p)
 		l.expired.owe(p)
 	}
 }

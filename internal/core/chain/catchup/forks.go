@@ -77,11 +77,17 @@ func (fs *ExpiredForks) OnAsk(from *peer.Peer, m *wire.AskEnds) {
 
 // recordOf reads a record, and reports whether its headers bear it out, if they are genuine.
 func recordOf(m *wire.End) (_ store.ExpiredEnd, proven bool) {
-	rival := slices.IndexFunc(m.Headers, func(h block.Header) bool { return store.Contests(&h, &m.Headers[0]) })
-	if rival < 0 {
+	if len(m.Headers) == 0 {
 		return store.ExpiredEnd{}, false
 	}
-	e := store.ExpiredEnd{Header: new(m.Headers[0]), Rival: new(m.Headers[rival]), Last: m.Last, Top: m.Top, Until: m.Until}
+	var headers []*block.Header
+	for _, h := range m.Headers {
+		headers = append(headers, &h)
+	}
+	e := store.ExpiredEnd{Header: headers[0], Rival: store.RivalOf(headers[0], headers), Last: m.Last, Top: m.Top, Until: m.Until}
+	if e.Rival == nil {
+		return store.ExpiredEnd{}, false
+	}
 	reaches := func(h block.Header) bool { return h.Producer == e.Header.Producer && h.Seq >= max(e.Top, e.Until) }
 	last := cmp.Or(e.Last, e.Header.Seq)
 	return e, e.Header.Seq <= last && last <= e.Top && slices.ContainsFunc(m.Headers, reaches)

@@ -27,6 +27,6 @@ The store notes whether the node is ready and in touch with most of the peers th
 
 ## Cost, and what is left
 
-One small write whenever the node gains or loses touch, and two optional fields in the record of a run. `dfdd41a6` ignores them.
+Two optional fields in the record of a run, which `dfdd41a6` ignores. Whether the node is in touch is written with the store's clock, so within five minutes or at a clean stop. A write of its own kept a node unready for longer after its disk had hung.
 
-The old blocks still look fresh until most remembered peers have answered, and for good if most of those have left, or the node was unready or cut off at its stop. The result is then marked repeats, as before.
+The old blocks still look fresh until most remembered peers have answered, and for good if most of those have left, or the node was unready or cut off at its stop, or crashed in its first five minutes. The result is then marked repeats, as before.

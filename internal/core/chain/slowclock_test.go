@@ -17,8 +17,9 @@ func TestSlowClock_RevivesNoExpiredBlock(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n, returner := w.nodes[1], w.nodes[4]
-	last := w.history(1, 5, 100)[4]
-	w.run(5 * time.Second)
+	w.history(1, 1, 100)
+	w.run(window) // for which the store has written its clock
+	last := w.history(1, 4, 100)[3]
 	stopped := w.wall()
 	returner.kill()
 	for range 6 {

@@ -11,20 +11,20 @@ import (
 // A wall clock that has stood still during a stop makes old blocks look fresh. The node's peers know better: if they had its
 // blocks at the stop, and have since pruned the next one too, all of those have expired. See journal/bugs/slow-clock-revives-expired-blocks.md.
 
-// InTouch reports what SetInTouch has recorded in this run.
-func (s *Store) InTouch() bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return len(s.index.runs) > 0 && s.index.runs[len(s.index.runs)-1].InTouch
-}
+// SetInTouch says whether the node is up to date with most of the peers that it remembers. The next change of the heads writes that.
+func (s *Store) SetInTouch(inTouch bool) { s.inTouch.Store(inTouch) }
 
-// SetInTouch records whether the node is up to date with most of the peers that it remembers.
-func (s *Store) SetInTouch(inTouch bool) error {
-	return s.changeRun(0, func(r *run) { r.InTouch = inTouch })
+// noteTouch copies that to the run. The caller holds writing.
+func (s *Store) noteTouch() {
+	last, inTouch := len(s.index.runs)-1, s.inTouch.Load()
+	if s.opts.Wall.IsZero() || s.index.runs[last].InTouch == inTouch {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.index.runs = slices.Clone(s.index.runs)
+	s.index.runs[last].InTouch, s.index.runUnwritten = inTouch, true
 }
-
-// MeasuresStops reports whether the store was given a wall clock.
-func (s *Store) MeasuresStops() bool { return !s.opts.Wall.IsZero() }
 
 // Outlives reports whether peers whose histories begin at a base have pruned the block after all that this store had of a
 // producer at its last stop, in touch with them, while the last of those counts as inside the window here.
@@ -43,20 +43,13 @@ func (s *Store) Outlives(producer ident.Key, base uint64) bool {
 // SetOutlived records, for some producers, a base that Outlives their blocks from before this run.
 // Those then have a Downtime of the whole retention at least, which expires nothing here.
 func (s *Store) SetOutlived(bases map[ident.Key]uint64) error {
-	return s.changeRun(1, func(r *run) {
-		all := map[ident.Key]uint64{}
-		maps.Copy(all, r.Outlived)
-		maps.Copy(all, bases)
-		r.Outlived = all
-	})
-}
-
-// changeRun durably changes the run that lies some way back from this one.
-func (s *Store) changeRun(back int, change func(*run)) error {
 	return s.write(func() error {
 		state := s.heads()
 		state.Runs = slices.Clone(s.index.runs)
-		change(&state.Runs[len(state.Runs)-1-back])
+		stopped, all := &state.Runs[len(state.Runs)-2], map[ident.Key]uint64{}
+		maps.Copy(all, stopped.Outlived)
+		maps.Copy(all, bases)
+		stopped.Outlived = all
 		return s.writeHeads(state)
 	})
 }

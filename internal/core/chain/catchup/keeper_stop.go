@@ -8,6 +8,11 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
+// NoteTouch tells the store what the next run needs for ReviewStop. It runs each tick.
+func (kp *Keeper) NoteTouch() {
+	kp.node.Store.SetInTouch(kp.node.Sync.Ready() && kp.memory.RemembersOthers() && !kp.memory.CutOff())
+}
+
 // ReviewStop finds, during an initial sync, the producers whose blocks have expired while the node was down, whatever its
 // wall clock says. Only the peers that the node remembers count, since only they are known to have had those blocks.
 func (kp *Keeper) ReviewStop() {
@@ -38,7 +43,7 @@ func (kp *Keeper) witnessesExpiry(cl *peers.Claim) bool {
 	return !cl.Skipped && cl.Row.HasSay() && kp.memory.Remembers(cl.Row.Peer)
 }
 
-// unsavedStop returns a change that writes what ReviewStop has found, or what the next run needs for it. It returns nil if none is due.
+// unsavedStop returns a change that writes what ReviewStop has found, or nil.
 func (kp *Keeper) unsavedStop() func() error {
 	s := kp.node.Store
 	for key, base := range kp.outlived {
@@ -50,9 +55,6 @@ func (kp *Keeper) unsavedStop() func() error {
 	if len(kp.outlived) > 0 {
 		bases := maps.Clone(kp.outlived)
 		return func() error { return s.SetOutlived(bases) }
-	}
-	if inTouch := kp.node.Sync.Ready() && kp.memory.RemembersOthers() && !kp.memory.CutOff(); s.MeasuresStops() && inTouch != s.InTouch() {
-		return func() error { return s.SetInTouch(inTouch) }
 	}
 	return nil
 }

@@ -5,7 +5,7 @@
 ## How it shows
 
 A reader has taken over eight blocks of a branch that is then lost everywhere. Its key has others confirmed in their place, and falls idle below the reader's number. Those come after 15 minutes.
-They do not come at all while the key stays there if they lie before the reader's start, or below its node's checkpoint and a block that no peer has.
+They do not come at all while the key stays there if they lie before the reader's start.
 
 ## Why no rule ends it
 
@@ -51,5 +51,14 @@ The blocks below were not even fetched, so no note named them. But by then the r
 | **Where the reader has crossed and that parent is not found, fetch by number from its next anchor up, and wait as usual** | Six scenes lost 53 confirmed blocks, and now lose none and repeat none. A key that never forked costs nothing. |
 
 The tests are `TestAForkBelowACheckpointAndALostBlockComesToAReaderWhoseBranchIsLost` and `TestALostBlockBelowACheckpointRepeatsNothingOfAKeyThatNeverForked`.
-What is left is a reader that never crosses, because the key's last block is lost too, and the key stays idle. `TestAForkBelowANodesCheckpointComesToAReaderWhoseBranchIsLost` is that scene, and still fails.
-The second option would end it only where another stream has fetched the blocks, and there the note `blocks_held_back` names them already.
+
+## When the key's last block is lost too
+
+Such a reader never crosses. Its node now fetches the blocks above all that it holds back below a checkpoint, up to the reader's next anchor. If they come, their headers decide.
+If a search finds none up to the checkpoint, and the node holds no later one, the blocks wait as usual and then come, marked.
+
+`TestAForkBelowANodesCheckpointComesToAReaderWhoseBranchIsLost` failed before. It had no peers, so it now answers the search. Its twin, in which the key never forked, runs with peers that are silent and with peers that supply the blocks.
+A first version handed the blocks over below any hole that a search gave up on, and repeated 7 blocks in `TestALostBlockBelowACheckpointRepeatsNothingOfAKeyThatNeverForked`.
+
+It costs what the first option above does: one read of an unexpired block below the checkpoint can fetch up to half of the numbers between it and an open stream's reader. A loss outweighs that.
+What is left is the blocks from before a reader's start (`TestAForkBeforeAReadersStartComesThoughALostBlockLiesBetween`).

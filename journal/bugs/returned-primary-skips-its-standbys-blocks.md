@@ -28,5 +28,6 @@ The position remembers the debt among the blocks that it lacks, as it does for a
 
 A reader that is over an hour behind gets a gap for a parent that never left its producer, if the number was signed again with no replacement. A lineage has one more entry until the parent comes.
 
-With no archive, the script's gap still names only 8 to 12. No header that is left anywhere shows the fork then, which is a known issue.
+With no archive, the script's gap still names only 8 to 12. No header that is left anywhere shows the fork then, which is a known issue (`TestVersionGap_AReturnedPrimaryIsToldOfAForkThatNobodyKeeps`).
+The primary would hold the same if its blocks had spread and only their receipts were lost. Left to try: have nodes keep a record of an expired replacement whose original they never saw. That covers a shared guard only.
 A stream that resumes after the child was pruned no longer knows the parent's hash. Its reader has had the `conflict`.

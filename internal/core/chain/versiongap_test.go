@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -85,9 +86,28 @@ func TestVersionGap_AHolderThatSendsNothingHasNoLastingVeto(t *testing.T) {
 
 func TestVersionGap_AReturnedPrimaryGetsItsStandbysBlocks(t *testing.T) {
 	t.Parallel()
+	if e := afterReturningFromAFork(t, true); isGap(e) {
+		t.Error("a gap, though a contact's contact has the blocks")
+	}
+}
+
+// The node holds the same if its blocks had spread, and only their receipts were lost.
+func TestVersionGap_AReturnedPrimaryIsToldOfAForkThatNobodyKeeps(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the gap begins at 8")
+	if e := afterReturningFromAFork(t, false); e.Seq > 7 {
+		t.Errorf("the gap begins at %d", e.Seq)
+	}
+}
+
+// afterReturningFromAFork has a node stop with blocks 5 to 7 that nobody else gets, and return once the others of those numbers have expired.
+// It returns its reader's outcome for the confirmed block 5.
+func afterReturningFromAFork(t *testing.T, archived bool) stream.Event {
 	w := newWorld(t, 6, 1)
 	n, archive := w.nodes[1], w.nodes[5]
-	st.Must(t, archive.Store.Consumers.Create("archive", nil))
+	if archived {
+		st.Must(t, archive.Store.Consumers.Create("archive", nil))
+	}
 	st.Must(t, n.Store.Consumers.Create("app", nil))
 	w.history(1, 4, 100)
 	w.isolate(n.index)
@@ -109,9 +129,7 @@ func TestVersionGap_AReturnedPrimaryGetsItsStandbysBlocks(t *testing.T) {
 	w.parted = func(a, b int) bool { return min(a, b) == n.index && max(a, b) == archive.index }
 	n.restart(nil)
 	w.ready(n)
-	if isGap(w.outcome(stream.Follow(n.Store, nil), confirmed, 2*time.Minute)) {
-		t.Error("a gap, though a contact's contact has the blocks")
-	}
+	return w.outcome(stream.Follow(n.Store, nil), confirmed, 2*time.Minute)
 }
 
 func TestVersionGap_ASentryFindsAFarSibling(t *testing.T) {

@@ -7,9 +7,9 @@ type Span struct{ First, Last uint64 }
 
 // Sever names those of the Orphans' parents that no peer supplies. Where the reader crossed to another branch, it can then
 // not follow that down to the fork, and any block from its next anchor up to the lost one may be news. Sever makes those
-// Doubtful, though they were fetched on request.
-func (r *Reader) Sever(lost []Position) {
-	var below []Span
+// Doubtful, though they were fetched on request. So it does the stranded blocks, above which no peer has any.
+func (r *Reader) Sever(lost []Position, stranded ...Span) {
+	below := slices.Clone(stranded)
 	for _, p := range lost {
 		if first := max(r.began+1, r.namedBelow(p.Seq)); r.crossedAt(p.Seq+1) && first < p.Seq {
 			below = append(below, Span{first, p.Seq - 1})

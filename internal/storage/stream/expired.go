@@ -222,10 +222,8 @@ func (f *Follower) seekVersions(l *lane) {
 			children = append(children, store.Position{Producer: l.Producer, Seq: seq})
 		}
 	}
-	if _, last := l.Doubtful(); last > l.Began() { // only the blocks up to the reader's next anchor can show whether it has had these
-		if held, found := f.store.RangeFrom(l.Producer, last); found && f.store.Leases.Spared(l.Producer, held.Last+1) {
-			children = append(children, store.Position{Producer: l.Producer, Seq: held.Last + 1})
-		}
+	if next, ok := f.aboveHeldBack(l); ok {
+		children = append(children, store.Position{Producer: l.Producer, Seq: next})
 	}
 	if all := slices.Concat(l.expired.sought, parents, children); len(all) > 0 {
 		open := f.store.Leases.WantVersions(f.versions, all...)
@@ -233,10 +231,25 @@ func (f *Follower) seekVersions(l *lane) {
 	}
 }
 
+// aboveHeldBack returns the first number that the node lacks above a lane's held-back blocks, if its checkpoint has spared that.
+// Only the blocks up to the reader's next anchor can show whether the reader has had those.
+func (f *Follower) aboveHeldBack(l *lane) (next uint64, ok bool) {
+	_, last := l.HeldBack()
+	held, found := f.store.RangeFrom(l.Producer, last)
+	return held.Last + 1, last > l.Began() && found && f.store.Leases.Spared(l.Producer, held.Last+1)
+}
+
 // noteLostParents tells a lane which of its missing parents lie below the node's checkpoint, and were not found.
+// It also says if all blocks above those that it holds back are lost, so that nothing can decide those any more.
 func (f *Follower) noteLostParents(l *lane) {
+	if next, ok := f.aboveHeldBack(l); ok && !f.store.Leases.Spared(l.Producer, f.store.Leases.FirstOpen(f.versions, l.Producer, next)) {
+		if _, later := f.store.RangeFrom(l.Producer, next); !later { // from a later block the reader would follow its branch down
+			first, last := l.HeldBack()
+			l.stranded = []position.Span{{First: first, Last: last}}
+		}
+	}
 	parents, _ := l.Orphans()
 	l.Sever(slices.DeleteFunc(parents, func(p store.Position) bool {
 		return !f.store.Leases.Spared(p.Producer, p.Seq) || !f.store.Leases.GivenUp(p)
-	}))
+	}), l.stranded...)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -70,17 +71,37 @@ func wantExpiredEndOnce(t *testing.T, siblings []store.Item, seq uint64) {
 	r.want(side[seq-1:], 0)
 }
 
-// The node holds the same if the key never forked, and another stream reads slowly from below the checkpoint.
+// The node holds the same if the key never forked, and another stream reads slowly from below the checkpoint. Only its peers differ.
 func TestAForkBelowANodesCheckpointComesToAReaderWhoseBranchIsLost(t *testing.T) {
+	wantOnceFromBelowACheckpoint(t, signed(34, otherBytes(33, 34))[32:], func(s *store.Store, hole store.Hole) { s.Leases.SetGone(hole) })
+}
+
+// The node holds the same if the key never forked, and blocks 33 and 34 are history that the reader chose to do without.
+func TestAForkBeforeAReadersStartComesThoughALostBlockLiesBetween(t *testing.T) {
 	knownbug.Expect(t, "never came")
-	wantOnceFromBelowACheckpoint(t, signed(34, otherBytes(33, 34))[32:])
+	var now time.Duration
+	items, other, r := signed(80), signed(38, otherBytes(33, 38)), readerOf(t, nil)
+	r.drain(stream.Follow(storeWith(t, items...), stream.Cursor{position.Begin(st.After(items[39]), 0)}))
+	f := stream.Follow(storeWith(t, slices.Concat(other[:34], other[36:])...), r.place())
+	f.ShareWaits(stream.NewWaits(func() time.Duration { return now }, func() bool { return true }))
+	r.drain(f)
+	now += store.DefaultGrace
+	r.drain(f)
+	r.want(other[32:34], 0)
 }
 
 func TestWhatASlowStreamReadsBelowACheckpointIsNotRepeatedToTheOthers(t *testing.T) {
-	wantOnceFromBelowACheckpoint(t, signed(34)[32:])
+	items := signed(80)
+	wantOnceFromBelowACheckpoint(t, items[32:34], func(*store.Store, store.Hole) {})
+	wantOnceFromBelowACheckpoint(t, items[32:34], func(s *store.Store, hole store.Hole) {
+		items[hole.First-1].Old = true
+		st.Save(t, s, 0, items[hole.First-1])
+		st.Save(t, s, 0, items[60:]...)
+	})
 }
 
-func wantOnceFromBelowACheckpoint(t *testing.T, fetched []store.Item) {
+// wantOnceFromBelowACheckpoint has the peers answer each search for a while.
+func wantOnceFromBelowACheckpoint(t *testing.T, fetched []store.Item, answer func(*store.Store, store.Hole)) {
 	var now time.Duration
 	items, s := signed(80), storeWith(t)
 	st.Must(t, s.BeginAfter(store.Position{Producer: st.Alice, Seq: 60}))
@@ -93,6 +114,12 @@ func wantOnceFromBelowACheckpoint(t *testing.T, fetched []store.Item) {
 	f := stream.Follow(s, r.place())
 	f.ShareWaits(stream.NewWaits(func() time.Duration { return now }, func() bool { return true }))
 	r.drain(f)
+	for range len(items) {
+		for _, hole := range s.Leases.Wanted() {
+			answer(s, hole)
+		}
+		r.drain(f)
+	}
 	now += store.DefaultGrace
 	r.drain(f)
 	r.want(fetched, 0)

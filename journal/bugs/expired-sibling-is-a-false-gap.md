@@ -12,7 +12,7 @@ A version of a number that is held leaves no hole, and had a lesser search of it
 
 ## Fix
 
-If the contacts do not supply the version, the search for holes takes over, with the hash in its Lists. Contacts and sentries carry those as they do any other. So one piece of code decides every gap.
+The version is sought by the search for holes, with the hash in its Lists. Contacts and sentries carry those as they do any other. So one piece of code decides every gap.
 
 Three things differ from a hole, so that no stream waits for good. A version beyond the end of a key that has left is no offer, and nor is a header without a body. A key that is in no list has its gap at once.
 
@@ -24,6 +24,6 @@ A node behind sentries sets `wide` without `search`. A sentry of `dfdd41a6` keep
 
 ## Cost
 
-Such a gap takes about 3 s longer, and up to ten minutes while an offered archive is out of reach. A node with no peers gives none.
+Such a gap takes as long as that of a hole, so up to ten minutes while an offered archive is out of reach. A node with no peers gives none.
 A node that carries the search fetches the version, whatever its validation callback says, within the cap on versions.
 No message is new. A node of `dfdd41a6` answers such a List, but carries it no further if it holds the number.

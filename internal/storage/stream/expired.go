@@ -40,6 +40,7 @@ func (f *Follower) noteExpired(l *lane, first bool) {
 	if sum == x.sum {
 		return
 	}
+	x.all, x.sum = ends, sum
 	var ahead []store.ExpiredEnd
 	for _, e := range slices.Backward(ends) { // the range last
 		wasAhead := slices.ContainsFunc(x.ahead, func(old store.ExpiredEnd) bool { return old.ID() == e.ID() || min(old.Last, e.Last) != 0 })
@@ -57,7 +58,7 @@ func (f *Follower) noteExpired(l *lane, first bool) {
 		}
 	}
 	slices.Reverse(ahead)
-	x.all, x.sum, x.ahead = ends, sum, ahead
+	x.ahead = ahead
 }
 
 // witnessed reports whether an open stream has had the block of a new record. The lane's number is no evidence: it may
@@ -75,7 +76,8 @@ func (l *lane) lacksRival(e store.ExpiredEnd) bool {
 		return l.AvoidedParent(e.Rival)
 	}
 	rival := store.ExpiredEnd{Header: e.Rival}.Position()
-	return rival != e.Position() && l.CameBy(e.Header) && l.Avoided(e.Rival) && !l.Handed(rival)
+	recorded := slices.ContainsFunc(l.expired.all, func(other store.ExpiredEnd) bool { return other.Last == 0 && other.Position() == rival })
+	return rival != e.Position() && !recorded && l.CameBy(e.Header) && l.Avoided(e.Rival) && !l.Handed(rival)
 }
 
 // judgeExpired finds out which of the ends up to a lane's number its reader may have missed.

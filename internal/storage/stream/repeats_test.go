@@ -80,14 +80,14 @@ func TestAForkBelowANodesCheckpointComesToAReaderWhoseBranchIsLost(t *testing.T)
 func TestAForkBeforeAReadersStartComesThoughALostBlockLiesBetween(t *testing.T) {
 	knownbug.Expect(t, "never came")
 	var now time.Duration
-	items, other, r := signed(80), signed(38, otherBytes(33, 38)), readerOf(t, nil)
+	items, other, r := signed(80), signed(34, otherBytes(33, 34)), readerOf(t, nil)
 	r.drain(stream.Follow(storeWith(t, items...), stream.Cursor{position.Begin(st.After(items[39]), 0)}))
-	f := stream.Follow(storeWith(t, slices.Concat(other[:34], other[36:])...), r.place())
+	f := stream.Follow(storeWith(t, slices.Concat(other, items[63:])...), r.place())
 	f.ShareWaits(stream.NewWaits(func() time.Duration { return now }, func() bool { return true }))
 	r.drain(f)
 	now += store.DefaultGrace
 	r.drain(f)
-	r.want(other[32:34], 0)
+	r.want(other[32:], 0)
 }
 
 func TestWhatASlowStreamReadsBelowACheckpointIsNotRepeatedToTheOthers(t *testing.T) {

@@ -34,7 +34,7 @@ type Gaps struct {
 	versions []*versionGap
 	private  peer.Slot[map[ident.Key]privateSearch]
 	passed   passedSearches
-	// latest is the last search that has found a gap or made way for one of bodies, at latestAt, or nil.
+	// latest is the last search that has found a gap or a far version, or made way for one of bodies, at latestAt, or nil.
 	latest   *gapSearch
 	latestAt env.Time
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
-// NoteTouch tells the store what the next run needs for ReviewStop. It runs each tick.
+// NoteTouch tells the store what the next run needs for ReviewStop. It runs each tick, and when readiness changes.
 func (kp *Keeper) NoteTouch() {
 	kp.node.Store.SetInTouch(kp.node.Sync.Ready() && kp.memory.RemembersOthers() && !kp.memory.CutOff())
 }

@@ -11,13 +11,15 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// A stream may need one version of a number of which the node holds others, so that there is no hole. The contacts are asked
-// first (versions.go). If they do not supply it, it is sought as a hole is (gaps.go), with its hash in each List.
+// A stream may need one version of a number of which the node holds others, so that there is no hole. It is sought as a hole is (gaps.go),
+// with its hash in each List. The search of a read by hash (versions.go) runs beside that. It lets the version in, and finds passed headers.
 
 // versionGap is the search for such a version.
 type versionGap struct {
 	gapSearch
 	log *log.Log
+	// read says that the search of a read by hash has ended once.
+	read bool
 }
 
 func (v *versionGap) position() store.Position {
@@ -38,14 +40,20 @@ func (gs *Gaps) SeekVersions() {
 			gs.node.Store.Leases.SetVersionGone(p) // the node takes no block of that key
 			continue
 		}
-		pending := gs.wants.versions.Seek(p) // which also lets the version in
-		switch i := slices.IndexFunc(before, isFor); {
-		case slices.ContainsFunc(gs.versions, isFor):
-		case i >= 0 && before[i].log == l:
-			gs.versions = append(gs.versions, before[i])
-		case !pending:
-			hole := store.Hole{Producer: p.Producer, Range: store.Range{First: p.Seq, Last: p.Seq}}
-			gs.versions = append(gs.versions, &versionGap{gapSearch{hole: hole, only: p.Hash, bodies: true}, l})
+		if slices.ContainsFunc(gs.versions, isFor) {
+			continue
+		}
+		hole := store.Hole{Producer: p.Producer, Range: store.Range{First: p.Seq, Last: p.Seq}}
+		v := &versionGap{gapSearch: gapSearch{hole: hole, only: p.Hash, bodies: true}, log: l}
+		if i := slices.IndexFunc(before, isFor); i >= 0 && before[i].log == l {
+			v = before[i]
+		}
+		v.read = !gs.wants.versions.Seek(p) || v.read
+		gs.versions = append(gs.versions, v)
+	}
+	for _, v := range before {
+		if v.wide && !slices.Contains(gs.versions, v) { // its parent may be sought next, and need not wait for the same silent nodes
+			gs.latest, gs.latestAt = &v.gapSearch, gs.node.Now()
 		}
 	}
 }
@@ -57,7 +65,7 @@ func (gs *Gaps) ReviewVersions() {
 			return true // after a sleep, the answers are old
 		}
 		gs.node.ReviewWithin(log.ReviewEvery)
-		gone := gs.findsGone(v.log, &v.gapSearch)
+		gone := gs.findsGone(v.log, &v.gapSearch) && v.read
 		if gone {
 			gs.node.Store.Leases.SetVersionGone(v.position())
 		}

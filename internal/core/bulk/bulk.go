@@ -234,6 +234,9 @@ func (b *Mover) Send(h *block.Header, coded *shred.Coded, list *listing.Coded, p
 	b.strategy.Originate(h, coded, list)
 }
 
+// Unqueued returns the bytes of this node's own pushes that have yet to enter the uplink.
+func (b *Mover) Unqueued() int { return b.strategy.Unqueued() }
+
 // Want has a body fetched. That ends with the owner's Failed, or with Cancel. After Complete it counts as load until then.
 func (b *Mover) Want(t *Transfer) {
 	b.fetcher.Add(&t.Target)

@@ -326,7 +326,9 @@ func listedOverItsShare(t *testing.T) (w *world, producer *node) {
 	w = newWorld(t, 5, 2)
 	producer = w.nodes[0]
 	w.nodes[1].publish(100)
-	w.history(1, 30, 1<<20)
+	for range 3 { // the window would hold a single burst back
+		w.history(1, 10, 1<<20)
+	}
 	listed, small := *w.network, memfs.New()
 	small.SetCapacity(24 << 20)
 	w.setNetwork(nil, func(to *network.Network) { to.Producers = []ident.Key{w.nodes[1].key} })

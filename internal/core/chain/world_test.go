@@ -489,6 +489,7 @@ func (noPush) Originate(*block.Header, *shred.Coded, *listing.Coded)            
 func (noPush) Resume(*block.Header, *shred.Coded, wire.Stripes, time.Duration) bool { return true }
 func (noPush) Handle(*peer.Peer, wire.Message)                                      {}
 func (noPush) MayList() bool                                                        { return false }
+func (noPush) Unqueued() int                                                        { return 0 }
 func (noPush) TakesParityLater() bool                                               { return false }
 func (noPush) Settle()                                                              {}
 func (noPush) Queued(*peer.Peer, block.Ref, time.Duration)                          {}

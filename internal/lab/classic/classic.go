@@ -58,6 +58,9 @@ func (s *strategy) Originate(h *block.Header, coded *shred.Coded, _ *listing.Cod
 	s.forward(h, coded, 0)
 }
 
+// Unqueued is zero, since a push enters the uplink whole.
+func (*strategy) Unqueued() int { return 0 }
+
 // TakesParityLater is false, since each relay codes the parity again, and has to prove it.
 func (*strategy) TakesParityLater() bool { return false }
 

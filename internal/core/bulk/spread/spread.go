@@ -26,6 +26,8 @@ type Strategy interface {
 	MayList() bool
 	// TakesParityLater reports whether Originate can do with a header that signs its parity apart.
 	TakesParityLater() bool
+	// Unqueued returns the bytes of this node's own blocks that have to leave, and are not in the uplink yet.
+	Unqueued() int
 	// Resume goes on with a push that a restart cut short age after it began. The given stripes have spread.
 	// It reports false if the upload bound has no room for that. Call it once at most for a block, in all runs together.
 	Resume(h *block.Header, coded *shred.Coded, spread wire.Stripes, age time.Duration) bool

@@ -3,6 +3,7 @@ package striped
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
@@ -43,6 +44,24 @@ func (s *strategy) Originate(h *block.Header, coded *shred.Coded, list *listing.
 }
 
 func (*strategy) TakesParityLater() bool { return true }
+
+// Unqueued leaves out the spare stripes, which wait for all other data and mostly never leave.
+func (s *strategy) Unqueued() (bytes int) {
+	s.originating = slices.DeleteFunc(s.originating, func(f *flight) bool {
+		stripes := f.unqueuedStripes()
+		bytes += stripes * f.stripeBytes()
+		return stripes == 0
+	})
+	return bytes
+}
+
+func (f *flight) unqueuedStripes() int {
+	stripes := sort.Search(len(f.reserve), func(i int) bool { return f.spare(f.reserve[i].duty) })
+	for _, b := range f.ready {
+		stripes += max(0, min(b.end, f.firstSpare())-b.first)
+	}
+	return stripes
+}
 
 func (s *strategy) Resume(h *block.Header, coded *shred.Coded, spread wire.Stripes, age time.Duration) bool {
 	_, buckets := s.ownBuckets(h.Beta)
@@ -91,6 +110,9 @@ func (f *flight) originate(from assembly.Prover, first, end int) {
 	f.ready = append(f.ready, batch{from, first, end})
 	f.feed()
 	f.dealReserve()
+	if !f.over && f.unqueuedStripes() > 0 && !slices.Contains(f.originating, f) {
+		f.originating = append(f.originating, f)
+	}
 }
 
 // feed takes on the stripes that are ready, while few handoffs wait for the uplink.

@@ -70,3 +70,17 @@ func TestOnOneSiteALargeBlockIsDealtAsFastAsItIsAcked(t *testing.T) {
 		t.Errorf("%d stripes were dealt, with up to %d bytes unacked", dealt, most)
 	}
 }
+
+func TestStripesOutsideTheUplinkCountAsUnqueued(t *testing.T) {
+	b := newSample(0, 12_000_000, 3)
+	for name, depth := range map[string]int{"in the reserve": 0, "not taken on": 1} {
+		r := newRig(2, depth)
+		r.Originate(b.Header, b.coded, nil)
+		if bytes := r.Unqueued(); bytes < int(b.Header.Size)/3 || bytes > 2*int(b.Header.Size) {
+			t.Errorf("%s: %d bytes wait", name, bytes)
+		}
+		if r.run(time.Minute); r.Unqueued() != 0 {
+			t.Errorf("%s: %d bytes still wait after the push", name, r.Unqueued())
+		}
+	}
+}

@@ -34,6 +34,8 @@ type node struct {
 	publishes bool
 	standings standings
 	dealer    dealer
+	// originating has the flights of this node whose stripes may not all be in the uplink yet.
+	originating []*flight
 	// forgotten has each producer's highest number whose budget has left the record of unfinished flights.
 	forgotten map[ident.Key]uint64
 }

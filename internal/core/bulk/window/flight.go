@@ -33,9 +33,10 @@ const (
 // inFlight follows a node's blocks from the push until half of those who were asked for receipts have sent them. They
 // are a random sample, so that is when the middle of the network has saved a block, whatever held it up.
 type inFlight struct {
-	blocks  []*pushed // oldest first
-	cost    int
-	arrived tally
+	blocks    []*pushed // oldest first
+	cost      int
+	arrived   tally
+	delivered deliveries
 	// base is how long a block takes where none queues, or zero before the first has arrived.
 	base        time.Duration
 	took        time.Duration // the latest block
@@ -50,10 +51,15 @@ type pushed struct {
 	producer ident.Key
 	at       env.Time
 	cost     int
+	mark     deliveryMark
 	alone    bool         // it has not queued behind this node's own
 	silent   []*peer.Peer // were asked, and have not answered
 	spare    int          // how many of them need not
 }
+
+func (b *pushed) bytes() int { return b.cost - blockCost }
+
+func (f *inFlight) bytes() int { return f.cost - len(f.blocks)*blockCost }
 
 // span is the time in which all that is in flight should arrive. Drafts count from before their write, and come a group at a time.
 func (f *inFlight) span(starved time.Duration) time.Duration {
@@ -72,7 +78,7 @@ func (f *inFlight) patience(starved time.Duration) time.Duration {
 // full reports whether as much is in flight as arrives in a span. Where no receipts come, as in a partition, it never is.
 // Nor is it for a few bytes, unless processors are short: what delays those is no load.
 func (f *inFlight) full(now env.Time, next Load, starved time.Duration) bool {
-	blocks, bytes := len(f.blocks)+next.Blocks, f.cost-len(f.blocks)*blockCost+next.Bytes
+	blocks, bytes := len(f.blocks)+next.Blocks, f.bytes()+next.Bytes
 	cost := bytes + blocks*blockCost
 	if blocks < leastBlocks || len(f.blocks) > 0 && now-f.heard > f.patience(starved) {
 		return false
@@ -103,7 +109,7 @@ func (f *inFlight) add(b *pushed) {
 	if len(f.blocks) == maxInFlight {
 		f.cost, f.blocks = f.cost-f.blocks[0].cost, f.blocks[1:]
 	}
-	b.alone = len(f.blocks) < leastBlocks
+	b.alone, b.mark = len(f.blocks) < leastBlocks, deliveryMark{f.delivered.bytes, f.heard}
 	f.blocks, f.cost = append(f.blocks, b), f.cost+b.cost
 }
 
@@ -123,6 +129,7 @@ func (f *inFlight) receipt(now env.Time, from *peer.Peer, ref block.Ref, queued,
 		covered := earlier.producer == b.producer // a receipt is for the predecessors too
 		if covered {
 			f.arrived.add(now, earlier.producer, earlier.cost)
+			f.delivered.bytes += earlier.bytes()
 		} else if b.at-earlier.at < f.patience(starved) {
 			return false
 		}
@@ -130,6 +137,7 @@ func (f *inFlight) receipt(now env.Time, from *peer.Peer, ref block.Ref, queued,
 		return true
 	})
 	f.blocks = slices.Delete(f.blocks, len(kept), i+1)
+	f.delivered.sample(now, b.mark)
 	return true
 }
 

@@ -2,6 +2,7 @@
 //
 // Receipts clock it (flight.go). Once a block is late, as much may be in flight as has arrived in the time that blocks should
 // take. So the window follows the network's rate and delay, whether links, processors or disks set them, as in FAST TCP.
+// Late or not, no more is in flight than arrives in half of the time that nodes are promised (ceiling.go).
 //
 // The node also polls for how long blocks queue on their way to others. That tells other producers' queues from distance, and
 // stands in for receipts where those are far apart: what was pushed within that delay is taken to be in the queue still.
@@ -64,12 +65,13 @@ type Window struct {
 
 	pushed, carried tally
 	latest          pushed // until its receipts are asked for
+	unsampled       bool   // too few were asked for them to stand for the network
 	inFlight        inFlight
 	laggards        laggards
 }
 
-// Load is some blocks.
-type Load struct{ Blocks, Bytes int }
+// Load is the blocks that are about to be pushed, and the bytes of the Draft that would follow them.
+type Load struct{ Blocks, Bytes, Draft int }
 
 // report is what a peer has last said of its queue.
 type report struct {
@@ -86,7 +88,9 @@ func New(e *env.Env, sender uplink.Sender, lag *peer.NeighbourLag) *Window {
 
 // Full reports whether a new block has to wait, behind some that are about to be pushed.
 func (w *Window) Full(next Load) bool {
-	return w.waitsForLaggard() || w.inFlight.full(w.env.Now(), next, w.starved()) || w.fillsQueue(next.Bytes)
+	now := w.env.Now()
+	return w.waitsForLaggard() || w.inFlight.full(now, next, w.starved()) || w.fillsQueue(next.Bytes) ||
+		!w.unsampled && w.inFlight.overCeiling(now, next)
 }
 
 // overloaded reports whether most of the network has lately held this node's blocks back, and processors are short.
@@ -148,7 +152,11 @@ func (w *Window) Pushed(h *block.Header, bytes int) {
 
 // Asked names a random sample of the network that was asked for receipts. If the block has just been pushed, it is in flight until those come.
 func (w *Window) Asked(ref block.Ref, sample []*peer.Peer) {
-	if b := w.latest; b.ref == ref && len(sample) > 1 { // one peer is never most of the network
+	if w.latest.ref != ref {
+		return
+	}
+	w.unsampled = len(sample) <= 1 // one peer is never most of the network
+	if b := w.latest; !w.unsampled {
 		b.silent, b.spare, w.latest = slices.Clone(sample), len(sample)/2, pushed{}
 		if w.inFlight.add(&b); w.overloaded() {
 			w.laggards.asked(b.at, ref, sample)

@@ -114,7 +114,8 @@ func (ks *Keys) opened() {
 
 // waitsForNetwork reports whether a key's first draft has to. It is then looked at again.
 func (ks *Keys) waitsForNetwork(p *publisher) bool {
-	if !ks.networkBusy(ks.leaving(p)) {
+	load := ks.leaving(p)
+	if load.Draft = len(p.drafts[0].Body); !ks.networkBusy(load) {
 		return false
 	}
 	ks.held = ks.node.Now()
@@ -177,7 +178,7 @@ func (ks *Keys) indebted() bool {
 	return uplink.Duration(int(ks.unsent), ks.up) > recheck && (ks.late() || ks.node.Bulk.SendsFirstCopies() || ks.memory.CutOff())
 }
 
-// drainUnsent takes the time that has passed off the debt of the node's blocks. It returns how much of the rest really waits in the uplink.
+// drainUnsent takes the time that has passed off the debt of the node's blocks. It returns how much of the rest really waits for the uplink.
 // Blocks that have not spread get half of that time.
 func (ks *Keys) drainUnsent() (queued float64) {
 	now, rate := ks.node.Now(), ks.uplinkRate()
@@ -185,7 +186,7 @@ func (ks *Keys) drainUnsent() (queued float64) {
 		rate /= 2
 	}
 	ks.unsent, ks.unsentAt = max(0, ks.unsent-rate*(now-ks.unsentAt).Seconds()), now
-	return min(ks.unsent, float64(ks.node.Uplink.Backlog(wire.Live)))
+	return min(ks.unsent, float64(ks.node.Uplink.Backlog(wire.Live)+ks.node.Bulk.Unqueued()))
 }
 
 // late reports whether a block of any key is. One that a later block has overtaken does not wait for the uplink: it may have been rejected.

@@ -36,6 +36,7 @@ func (ks *Keys) group(p *publisher, held func(following window.Load) bool) []*dr
 		}
 		// One with the same content may be a retry, which only the outcome of the earlier one can tell.
 		same := func(earlier *draft) bool { return earlier.hash == d.hash && earlier.Label == d.Label }
+		leaving.Draft = len(d.Body)
 		fits := within && bytes < ks.saver.BatchBytes() && len(d.Body) <= ks.node.Network.MaxBlockBytes && len(p.pending)+n < maxPending && !held(leaving)
 		if n > 0 && (p.InMemory() == nil || d.state != coded || d.Replace || !fits || slices.ContainsFunc(p.drafts[:n], same)) {
 			break

@@ -49,6 +49,11 @@ func NewDecoder(r io.Reader) *jsontext.Decoder {
 // Rule is a further condition on what is decoded.
 type Rule = *json.Unmarshalers
 
+// TooLongError is a list with more entries than its rule allows.
+type TooLongError struct{ Most int }
+
+func (e *TooLongError) Error() string { return fmt.Sprintf("a list holds at most %d entries", e.Most) }
+
 // Entries bounds each list of T, and refuses it at its first entry that is not valid. A null or a {}
 // takes a few bytes of text and a whole T of memory, so a list cannot be judged after it has been read.
 func Entries[T any](most int, valid func(T) bool, needs string) Rule {
@@ -62,7 +67,7 @@ func Entries[T any](most int, valid func(T) bool, needs string) Rule {
 		*list = []T{}
 		for decoder.PeekKind() != ']' {
 			if len(*list) == most {
-				return fmt.Errorf("a list holds at most %d entries", most)
+				return &TooLongError{most}
 			}
 			var entry T
 			if err := json.UnmarshalDecode(decoder, &entry); err != nil {

@@ -158,7 +158,15 @@ func readBatch(r *http.Request, what string, into any) error {
 // parseJSON refuses a field that is unknown or given twice, since the sender meant something by it.
 func parseJSON(body []byte, into any, rules ...strictjson.Rule) error {
 	if err := strictjson.Unmarshal(body, into, rules...); err != nil {
-		return invalid("malformed JSON: %v", err)
+		return refusedJSON(err, "")
 	}
 	return nil
+}
+
+// refusedJSON tells a list that is too long from text that is malformed, to which it adds some advice.
+func refusedJSON(err error, advice string) error {
+	if long := (*strictjson.TooLongError)(nil); errors.As(err, &long) {
+		return &Problem{Code: "too_large", Message: long.Error()}
+	}
+	return invalid("malformed JSON: %v%s", err, advice)
 }

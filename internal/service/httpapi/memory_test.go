@@ -295,3 +295,15 @@ func TestSmallBodiesOfUnknownLengthTakeLittleRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestTooLongAListGets413(t *testing.T) {
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		key := `"` + larkcast.Key{1}.String() + `"`
+		members := `{"voters":[],"producers":[` + strings.Repeat(key+",", larkcast.MaxMembers) + key + `]}`
+		answerOn(t, begin(request("PUT /v1/members", members)), http.StatusRequestEntityTooLarge)
+		position := `{"producer":` + key + `}`
+		place := `{"positions":[` + strings.Repeat(position+",", 2*larkcast.MaxMembers) + position + `]}`
+		answerOn(t, begin(request("POST /v1/events/blocks", place)), http.StatusRequestEntityTooLarge)
+	})
+}

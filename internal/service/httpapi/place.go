@@ -69,7 +69,7 @@ func readPlace(r *http.Request) (place Place, _ error) {
 	case text.N == 0:
 		return place, tooLarge("set of positions sent in this way", limit)
 	case err != nil && !errors.Is(err, io.EOF):
-		return place, invalid(`malformed JSON: %v; send {"positions": [{"producer", "seq", "hash", "lineage"}, ...]} or {"cursor"}`, err)
+		return place, refusedJSON(err, `; send {"positions": [{"producer", "seq", "hash", "lineage"}, ...]} or {"cursor"}`)
 	case place.Cursor != "" && place.Positions != nil:
 		return place, invalid("give a cursor or positions, not both")
 	case !charge(r, placeCopies*(limit+1-text.N)):

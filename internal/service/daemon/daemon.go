@@ -65,7 +65,6 @@ func Run(ctx context.Context, c Config) (err error) {
 	if c.Processors > 0 { // the process is nothing but a node
 		useHugePages()
 	}
-	limitMemory(c.Memory, 0, 0)
 	governor := newGovernor(c.Processors)
 	log := c.Node.Logger
 	file := watchNetworkFile(c.Node.NetworkFile, log)
@@ -73,7 +72,9 @@ func Run(ctx context.Context, c Config) (err error) {
 		c.Node.Services = append(c.Node.Services, requests.ArchiveService)
 	}
 	c.Node.NoTCPListener = c.Node.NoTCPListener || c.needsNodesPort(log)
+	started := limitMemoryOfStart(c.Memory)
 	node, err := larkcast.StartOn(ctx, cmp.Or[machine.Machine](c.Machine, machine.Real{}), c.Node)
+	started()
 	if err != nil {
 		return err
 	}

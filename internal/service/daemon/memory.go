@@ -4,6 +4,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"time"
 )
 
 // Memory is what a node's Go runtime keeps within by default. With the program itself that is under 512 MB.
@@ -12,6 +13,9 @@ const Memory = 400 << 20
 // roomForABlock is the least room for garbage that each held block earns. The store's index takes two thirds of that for it,
 // and the runtime counts its own tables and half-used pages against the limit. Less saves memory and costs CPU.
 const roomForABlock = 750
+
+// A start looks at its memory every startWatchEvery. A block then takes about startBytesOfABlock, with the files that are being read.
+const startWatchEvery, startBytesOfABlock = 50 * time.Millisecond, 1000
 
 // gcPercent returns the collector's setting from before the first limit.
 var gcPercent = sync.OnceValue(func() int64 {
@@ -31,13 +35,36 @@ func limitMemory(least, pool int64, blocks int) {
 	if least == 0 {
 		return
 	}
-	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	metrics.Read(used)
-	need := int64(used[0].Value.Uint64() + used[1].Value.Uint64())
+	need := inUse()
 	debug.SetMemoryLimit(max(memoryLimit(least, need), need+int64(blocks)*roomForABlock))
 	if need > 0 && gcPercent() > 0 {
 		debug.SetGCPercent(int(gcPercent() * (need - min(need, pool)*7/8) / need))
 	}
+}
+
+// inUse returns the bytes that the last collection kept, with the stacks.
+func inUse() int64 {
+	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(used)
+	return int64(used[0].Value.Uint64() + used[1].Value.Uint64())
+}
+
+// limitMemoryOfStart has the limit follow a start that reads the store, until its result is called. An index that outgrows
+// a fixed limit has the collector run all the time. No status counts the blocks yet, so their number is judged by the heap.
+func limitMemoryOfStart(least int64) (started func()) {
+	limitMemory(least, 0, 0)
+	over := make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-over:
+				return
+			case <-time.After(startWatchEvery):
+				limitMemory(least, 0, int(inUse()/startBytesOfABlock))
+			}
+		}
+	}()
+	return func() { over <- struct{}{} }
 }
 
 // memoryLimit returns the runtime's limit for need bytes in use. While those fit in least, garbage

@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestTheLimitOnMemoryRisesOnlyWithWhatIsInUse(t *testing.T) {
@@ -23,6 +25,22 @@ func TestTheLimitOnMemoryRisesOnlyWithWhatIsInUse(t *testing.T) {
 	if got := limit(); got != least {
 		t.Errorf("with little in use, it is %d MiB", got>>20)
 	}
+}
+
+func TestMemoryLimitFollowsAStart(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	defer debug.FreeOSMemory() // which would count against the next test's limit
+	const least = 64 << 20
+	synctest.Test(t, func(t *testing.T) {
+		defer limitMemoryOfStart(least)()
+		index := make([]byte, 2*least)
+		runtime.GC()
+		time.Sleep(2 * startWatchEvery)
+		if limit := debug.SetMemoryLimit(-1); limit < 3*least {
+			t.Errorf("with %d MiB in use, the limit is %d MiB", len(index)>>20, limit>>20)
+		}
+		runtime.KeepAlive(index)
+	})
 }
 
 func TestGarbageAloneTakesNoNodeOverItsStatedMemory(t *testing.T) {

@@ -115,12 +115,12 @@ func (b *Book) load(text []byte) error {
 	return nil
 }
 
-// restore takes an entry from the file.
+// restore takes an entry from the file, and leaves the indexes to buildIndexes.
 func (l *ledger) restore(e entry) {
 	if e.Hash == (ident.Hash{}) {
 		l.unseen = e
 	} else {
-		l.put(e)
+		l.place(e)
 	}
 	if !e.aboveHole {
 		l.accounted = max(l.accounted, e.seq)

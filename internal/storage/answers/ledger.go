@@ -3,6 +3,7 @@ package answers
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sort"
@@ -95,6 +96,26 @@ func (t trait) compare(a, b *slot) int {
 	}
 }
 
+// order is that of a trait's index.
+func (t trait) order(a, b *slot) int {
+	if order := t.compare(a, b); order != 0 {
+		return order
+	}
+	return byNumber(a, b)
+}
+
+// firstBytes returns the beginning of what compare looks at.
+func (t trait) firstBytes(s *slot) uint64 {
+	switch t {
+	case madeByID:
+		return binary.BigEndian.Uint64(s.request[:])
+	case madeElsewhere:
+		return 0
+	default:
+		return binary.BigEndian.Uint64(s.Hash[:])
+	}
+}
+
 func byContent(a, b *slot) int {
 	return cmp.Or(bytes.Compare(a.Hash[:], b.Hash[:]), cmp.Compare(a.Label, b.Label))
 }
@@ -126,10 +147,7 @@ type ledger struct {
 func newLedger(blocks *store.Store) *ledger {
 	l := &ledger{store: blocks}
 	for t := range traitCount {
-		less := func(a, b *slot) bool {
-			order := t.compare(a, b)
-			return order < 0 || order == 0 && byNumber(a, b) < 0
-		}
+		less := func(a, b *slot) bool { return t.order(a, b) < 0 }
 		l.index[t] = btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})
 	}
 	return l
@@ -174,20 +192,56 @@ func (l *ledger) last(q query, test func(entry) bool) (seq uint64) {
 // put adds an entry, in place of any with its content and number.
 func (l *ledger) put(e entry) {
 	l.remove(e.Content, e.seq)
-	header := l.store.FindHeader(e.Producer, e.seq, e.Hash)
-	if header == nil || header.Label != e.Label {
-		header = new(e.header(e.seq))
-	}
-	s := e.slot(header)
-	i, _ := l.search(e.Content, e.seq)
-	l.slots = slices.Insert(l.slots, i, s)
+	s := l.place(e)
 	for t, has := range e.traits() {
 		if has {
 			l.index[t].Set(s)
 		}
 	}
+}
+
+// place is put without the indexes.
+func (l *ledger) place(e entry) *slot {
+	header := l.store.FindHeader(e.Producer, e.seq, e.Hash)
+	if header == nil || header.Label != e.Label {
+		header = new(e.header(e.seq))
+	}
+	s := e.slot(header)
+	if i, found := l.search(e.Content, e.seq); found {
+		l.slots[i] = s
+	} else {
+		l.slots = slices.Insert(l.slots, i, s)
+	}
 	if e.confirmed && e.seq >= l.confirmed.Seq {
 		l.confirmed = store.Position{Producer: e.Producer, Seq: e.seq, Hash: e.Hash}
+	}
+	return s
+}
+
+// buildIndexes follows the placing of all entries at a start. It sorts by the first bytes of what each index goes by,
+// since a comparison that follows two slots to their headers misses the processor's cache.
+func (l *ledger) buildIndexes() {
+	type keyed struct {
+		first uint64
+		*slot
+	}
+	var sorted []keyed
+	for t := range traitCount {
+		sorted = sorted[:0]
+		for _, s := range l.slots {
+			if e := s.entry(); e.traits()[t] {
+				sorted = append(sorted, keyed{t.firstBytes(s), s})
+			}
+		}
+		slices.SortFunc(sorted, func(a, b keyed) int {
+			if a.first != b.first {
+				return cmp.Compare(a.first, b.first)
+			}
+			return t.order(a.slot, b.slot)
+		})
+		for _, k := range sorted {
+			l.index[t].Load(k.slot)
+		}
 	}
 }
 

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
 // Seal returns one line: a checksum, a space and a value as JSON. It panics on a value that has no JSON form.
@@ -23,7 +26,10 @@ func Unseal(line []byte, into any) error {
 	if !bytes.Equal(line, sealed(text)) {
 		return errors.New("its checksum does not match")
 	}
-	return json.Unmarshal(text, into)
+	return jsonv2.Unmarshal(text, into, readOptions)
 }
+
+// readOptions keep the meanings of encoding/json, without the separate pass in which that checks the syntax.
+var readOptions = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsonv1.ReportErrorsWithLegacySemantics(false))
 
 func sealed(text []byte) []byte { return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(text), text) }

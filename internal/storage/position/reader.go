@@ -9,7 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
-// Reader is a mark that moves over one node's blocks. Without a fork, a step costs the same however many are held.
+// Reader is a mark that moves over one node's blocks. A step costs the same however many are held, also along a fork.
 type Reader struct {
 	tree
 	history History
@@ -297,7 +297,7 @@ func (r *Reader) Take(h *block.Header, network Network) {
 	if r.view != nil && r.view.find(h.Seq-1, func(parent *verdict) bool { return parent.hidden && r.sought(r.view, parent) }) != nil {
 		r.from, r.view = 0, nil // that parent is owed now
 	}
-	if next && (r.dropAnchors() || unnamed) {
+	if next && (r.dropAnchors(r.history) || unnamed) {
 		r.from = 0 // the mark tells less of the earlier blocks, or has gained a lineage and tells more
 	}
 }

@@ -165,15 +165,33 @@ func (t *tree) skip(last uint64) {
 	t.trim()
 }
 
-// dropAnchors drops those of the other branches that a mark no longer keeps, and reports whether there were any.
-// A stream that went by them would hand over less than its consumer, which has only the mark, waits for.
-func (t *tree) dropAnchors() (dropped bool) {
+// dropAnchors drops those of the other branches that a mark no longer keeps. A stream that went by them would hand over less than
+// its consumer, which has only the mark, waits for. It reports whether one of them told more than the held headers do.
+func (t *tree) dropAnchors(history History) (tellsLess bool) {
 	for _, b := range t.branches[1:] {
-		before := len(b.anchors)
+		above := anchor{b.last, b.ref}
+		for _, a := range slices.Backward(b.anchors) {
+			tellsLess = tellsLess || !anchored(a.seq, t.Seq) && !t.leadsDown(history, above, a)
+			above = a
+		}
 		b.anchors = slices.DeleteFunc(b.anchors, func(a anchor) bool { return !anchored(a.seq, t.Seq) })
-		dropped = dropped || len(b.anchors) < before
 	}
-	return dropped
+	return tellsLess
+}
+
+// leadsDown reports whether held headers link one anchor to a lower one, with no choice on the way.
+// Anchors that lie far apart are dropped as much more seldom, so a reader's step costs a few lookups on average.
+func (t *tree) leadsDown(history History, at, to anchor) bool {
+	for {
+		named := slices.DeleteFunc(history.Between(at.seq, at.seq), func(b Block) bool { return !at.ref.names(b) })
+		if len(named) == 0 || slices.ContainsFunc(named, func(b Block) bool { return b.Lineage != named[0].Lineage }) {
+			return false
+		}
+		if at.seq <= to.seq {
+			return to.ref.fits(named[0].Lineage) // and does not name a correction
+		}
+		at = anchor{at.seq - 1, t.salt.refOf(named[0].ParentLineage())}
+	}
 }
 
 // trim forgets the lowest branches beyond MaxEnds.

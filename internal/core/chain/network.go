@@ -28,8 +28,8 @@ func (c *Chain) relist() {
 	changed := !c.node.Network.SameProducers(n)
 	if changed {
 		c.catchup.Tracker.ListsChanged()
-		keys := keysOf(n)
-		defer c.locate(sumOf(keys), c.node.Network.Unlisted(keys))
+		old := c.node.Network // each list by itself is sorted already
+		defer c.locate(sumOf(keysOf(n)), slices.Concat(old.Unlisted(n.Producers), old.Unlisted(n.Departed())))
 	}
 	earlier := c.node.Network.Producers
 	c.node.Network = n

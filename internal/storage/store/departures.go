@@ -17,6 +17,8 @@ import (
 // There may be hundreds of thousands, most of them without a block.
 type departures struct {
 	byKey map[ident.Key]departure
+	// former is the list that NoteLists last saw. notOnlyFormer has the keys that then had a state for another reason, and is nil before its first call.
+	former, notOnlyFormer []ident.Key
 	// unwritten has the revision of each entry that the journal lacks, or is to lose.
 	unwritten map[ident.Key]uint64
 	revision  uint64

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -82,44 +83,48 @@ func (d departure) under(entries []network.Retired, revocable bool, now time.Dur
 // NoteLists gives each key the state that follows from new lists. revocable tells the seals that last only while they are listed.
 //
 // A key that has newly left is open for a retention. It keeps its state until it is a producer again, or is in no list,
-// is not sealed and has no header here.
+// is not sealed and has no header here. A key that stays a former one and no more is not looked at again, since there can be very many.
 func (s *Store) NoteLists(n *network.Network, revocable func(ident.Key) bool, now env.Time) {
-	entries := make(map[ident.Key][]network.Retired, len(n.Former))
-	for _, key := range n.Former {
-		entries[key] = nil
-	}
-	isRevocable := map[ident.Key]bool{}
+	entries, isRevocable := map[ident.Key][]network.Retired{}, map[ident.Key]bool{}
 	for _, r := range network.JoinRetired(n.Retired) {
 		entries[r.Key], isRevocable[r.Key] = append(entries[r.Key], r), r.Sealed && revocable(r.Key)
 	}
 	s.update(func() {
 		x, d, clock := s.index, &s.index.departures, s.epoch+now
-		stays := func(key ident.Key) {
-			if _, named := entries[key]; !named && !n.IsProducer(key) {
-				entries[key] = nil
-			}
+		earlier, others := d.former, d.notOnlyFormer
+		if others == nil {
+			others = slices.Collect(maps.Keys(d.byKey))
 		}
-		for key, h := range x.histories {
-			if h.latest != nil {
-				stays(key)
-			}
-		}
-		for key, old := range d.byKey {
-			if old.sealedForGood() {
-				stays(key)
-			}
-			if _, named := entries[key]; !named {
-				x.setDeparture(key, departure{})
-			}
-		}
-		for key, own := range entries {
+		d.former, d.notOnlyFormer = n.Former, []ident.Key{}
+		review := func(key ident.Key, former bool) {
 			old, known := d.byKey[key]
+			own, h := entries[key], x.histories[key]
+			if !former && own == nil && (!old.sealedForGood() && (h == nil || h.latest == nil) || n.IsProducer(key)) {
+				if known {
+					x.setDeparture(key, departure{})
+				}
+				return
+			}
 			if !known {
 				old.term = d.newTerm(key, clock, x.retention)
 			}
 			if next := old.under(own, isRevocable[key], clock-d.paused); !known || next.term != old.term || !slices.Equal(next.ends, old.ends) {
 				x.setDeparture(key, next)
 			}
+			if !former || own != nil {
+				d.notOnlyFormer = append(d.notOnlyFormer, key)
+			}
+		}
+		for _, key := range ident.Without(n.Former, earlier) {
+			review(key, true)
+		}
+		for _, key := range ident.Without(earlier, n.Former) {
+			review(key, false)
+		}
+		others = slices.AppendSeq(slices.AppendSeq(others, maps.Keys(entries)), maps.Keys(x.histories))
+		slices.SortFunc(others, ident.Key.Compare)
+		for _, key := range slices.Compact(others) {
+			review(key, n.IsFormer(key))
 		}
 		d.forgetNames()
 		for _, r := range n.Retired {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/consumer"
 	"github.com/larkcast/larkcast/internal/storage/position"
@@ -50,12 +51,29 @@ func (r *retention) outdated(h *history) (through uint64) {
 		}
 		held := r.index.clock - e.Saved + total - r.index.downtime(e.Saved)
 		age := held + e.Age + e.Downtime
-		if held < min(r.window, shortHold) || age < r.window || e.Header.Seq >= peers.First && age < r.window+r.grace {
+		archived := e.Header.Seq >= peers.First
+		if held < min(r.window, shortHold) && r.awaitsFollowers(e, archived) || age < r.window || archived && age < r.window+r.grace {
 			return min(through, e.Header.Seq-1)
 		}
 		through = e.Header.Seq
 	}
 	return through
+}
+
+// awaitsFollowers reports whether a block needs its shortHold. One that came past the window does not once the streams
+// that handed it over are done with it. If none has, and most peers archive it, a later one has it fetched again.
+func (r *retention) awaitsFollowers(e *entry, archived bool) bool {
+	return !r.index.camePastWindow(e) || !e.delivered.done() && (e.delivered.streams > 0 || !archived)
+}
+
+func (x *index) camePastWindow(e *entry) bool { return e.Age+e.Downtime >= x.window }
+
+// goesOnceDelivered reports whether retention asks what streams have done with a block.
+func (q *Leases) goesOnceDelivered(header *block.Header) bool {
+	q.mu.RLock()
+	defer q.mu.RUnlock()
+	h := q.index.of(header.Producer)
+	return header.Seq <= h.unasked() || slices.ContainsFunc(h.versions(header.Seq), q.index.camePastWindow)
 }
 
 // pressed reports whether outdated blocks are to make room. A key's share depends on what the others hold.
@@ -129,7 +147,8 @@ func (r *retention) dropFetched(h *history, released uint64) {
 	}
 	r.dropThrough(h, min(h.beforeBase.Seq, released), func(e *entry) bool {
 		passed := e.delivered.done() && !h.leased(e.Header.Seq)
-		return !e.old || r.index.skipped(h, e.Header.Seq) || !passed && r.index.clock-e.Saved < min(r.window, shortHold)
+		owed := r.index.skipped(h, e.Header.Seq) && !h.skip.Expired // to the node itself
+		return !e.old || owed || !passed && r.index.clock-e.Saved < min(r.window, shortHold)
 	})
 }
 

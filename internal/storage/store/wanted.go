@@ -464,7 +464,7 @@ func (d deliveries) done() bool { return d.streams > 0 && (d.unread == 0 || d.st
 
 // Delivered notes that a stream has handed over a block, with its body or without.
 func (q *Leases) Delivered(header *block.Header, withBody bool) {
-	if !q.FetchedOnRequest(header.Producer, header.Seq) {
+	if !q.goesOnceDelivered(header) {
 		return
 	}
 	q.mu.Lock()
@@ -487,7 +487,7 @@ func (q *Leases) Delivered(header *block.Header, withBody bool) {
 
 // BodyRead notes that the application has read the whole of a block.
 func (q *Leases) BodyRead(header *block.Header) {
-	if !q.FetchedOnRequest(header.Producer, header.Seq) {
+	if !q.goesOnceDelivered(header) {
 		return
 	}
 	q.mu.Lock()

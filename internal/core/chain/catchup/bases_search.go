@@ -149,11 +149,11 @@ func (bs *Bases) votesOnBase(l *log.Log) baseVotes {
 	return v
 }
 
-// onlyArchives reports whether a peer holds the next block, but past its window, and no consumer here is owed it.
-// Such blocks could fill the disk. If most peers have pruned them, they are fetched only for a stream.
+// onlyArchives reports whether a peer holds the next block, but past its window. Such blocks could fill the disk.
+// If most peers have pruned them, they are fetched only for a stream or a consumer, from below the base.
 func (bs *Bases) onlyArchives(l *log.Log, cl *peers.Claim) bool {
 	next := l.Through + 1
-	return bs.heads.First(cl) <= next && next < cl.Start && next <= bs.node.Store.Consumed(l.Key)
+	return bs.heads.First(cl) <= next && next < cl.Start
 }
 
 // weighArchives decides whether blocks past the window are fetched. It follows seekBase.
@@ -212,9 +212,6 @@ func (bs *Bases) seekBase(l *log.Log, respondents peers.Respondents) {
 	// The lower median: one liar can neither skip blocks nor drag the search out.
 	median, _ := quorum.Median(bases, len(bases))
 	o.search.state, o.search.proposed = anchoring, bs.lowerToTrusted(l, median)
-	if v.archived > 0 { // the rest of the archive is fetched for the consumers
-		o.search.proposed = min(o.search.proposed, bs.node.Store.Consumed(l.Key)+1)
-	}
 }
 
 // againstBase returns how many votes those have who never saw the next block, unless more peers have to be heard first.
@@ -276,8 +273,7 @@ func (bs *Bases) BaseToShow(l *log.Log, cl *peers.Claim) uint64 {
 	switch {
 	case bs.Spared(l) != 0 && bs.shows(l, cl):
 		return o.proposal.Seq + 1
-	case o.search.state == anchoring && first > l.Through+1 && first <= o.search.proposed,
-		o.search.state == anchoring && bs.onlyArchives(l, cl) && o.search.proposed > bs.node.Store.Consumed(l.Key):
+	case o.search.state == anchoring && first > l.Through+1 && first <= o.search.proposed:
 		return o.search.proposed
 	case o.search.state != anchoring && !bs.nextSigned(l) && first > max(cl.Last(), l.Through+1):
 		return first // see NoteSigned

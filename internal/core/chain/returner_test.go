@@ -1,0 +1,79 @@
+package chain_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+// returnBeside has a node with a small disk miss three diskfuls, which have expired by its return. So many peers keep them.
+func returnBeside(t *testing.T, archives int, consumer bool) (w *world, n *node) {
+	w = newWorld(t, 5, 1)
+	n = w.nodes[4]
+	for _, archive := range w.nodes[:archives] {
+		st.Must(t, archive.Store.Consumers.Create("archive", nil))
+	}
+	if consumer {
+		st.Must(t, n.Store.Consumers.Create("app", nil))
+	}
+	n.limit = 8 << 20
+	w.history(1, 1, 100)
+	n.kill()
+	for range 24 {
+		w.history(1, 4, 250_000)
+		w.run(time.Second)
+	}
+	w.run(window + grace + time.Minute)
+	w.history(1, 1, 100)
+	n.restart(nil)
+	return w, n
+}
+
+func TestReturnerGetsThroughAnArchive(t *testing.T) {
+	t.Parallel()
+	for _, archives := range []int{1, 4} {
+		for _, reader := range []string{"none", "stream", "consumer"} {
+			t.Run(fmt.Sprintf("%d archives, %s", archives, reader), func(t *testing.T) {
+				t.Parallel()
+				w, n := returnBeside(t, archives, reader == "consumer")
+				f, read := stream.Follow(n.Store, nil), uint64(0)
+				for range 9 {
+					live := w.nodes[0].publish(20_000)
+					for range 10 {
+						if w.run(time.Second); reader != "none" {
+							read = readBodies(t, f, read)
+						}
+						if reader == "consumer" {
+							st.Must(t, n.Store.Consumers.Ack("app", f.Cursor()))
+						}
+					}
+					if !n.holds(live) {
+						t.Errorf("block %d is late", live.Seq)
+					}
+				}
+				if !n.Ready() || reader != "none" && read != n.Store.Head(w.nodes[0].key) {
+					t.Errorf("the stream has read %d blocks, and the node is ready: %v", read, n.Ready())
+				}
+			})
+		}
+	}
+}
+
+// readBodies reads the blocks that follow a number, and returns the last.
+func readBodies(t *testing.T, f *stream.Follower, read uint64) uint64 {
+	for {
+		e, ok, err := f.NextBody()
+		if st.Must(t, err); !ok {
+			return read
+		}
+		if e.Kind == stream.Start {
+			continue
+		}
+		if read++; e.Kind != stream.Block || e.Seq != read {
+			t.Fatalf("in place of block %d came %v %d", read, e.Kind, e.Seq)
+		}
+	}
+}

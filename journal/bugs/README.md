@@ -180,6 +180,8 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Open, and not repeated: a validator stopped answering after a pause](validator-silent-after-a-pause.md)
 - [The validators of one site outvoted a confirmed block](validators-outvote-confirmed.md)
 - [Confirmed versions beyond 48 were left out](versions-beyond-48-are-omitted.md)
+- [A burst of large blocks was accepted, and took half a minute](burst-of-large-blocks.md)
+- [A producer with 775,000 blocks took 40 s to start](producer-starts-slowly.md)
 
 ## Readers, positions and consumers
 
@@ -314,6 +316,8 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A validator sought its skipped blocks only once](validator-gives-up-skip-once.md)
 - [A validator gave up young blocks when its sentry was rebuilt from a checkpoint](validator-inherits-checkpoint.md)
 - [Two waiting streams blocked their connection](waiting-streams-block-their-connection.md)
+- [A node that returned beside an archive filled its disk with expired blocks](returner-fills-up-from-an-archive.md)
+- [A replay along a fork was quadratic](long-fork-replay.md)
 
 ## Starts and readiness
 
@@ -917,6 +921,8 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [`larkcast status` said nothing of a damaged block](status-silent-on-damaged-block.md)
 - [`status --wait` never returned from a paused node](status-wait-hangs.md)
 - [On a stalled disk, a read of the members held up the status](status-waits-for-members.md)
+- [A list that was too long was called malformed](too-long-a-list.md)
+- [A change of members stalls the event loop (partly open)](change-of-members-stalls.md)
 
 ## CometBFT
 

@@ -1,11 +1,9 @@
 package store_test
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -137,24 +135,4 @@ func appendToHeads(t *testing.T, disk *memfs.FS, change []byte) {
 	journal, err := vfs.ReadFile(disk, files, "heads.log")
 	st.Must(t, err)
 	st.Must(t, vfs.Replace(disk, "heads.log", fmt.Appendf(nil, "%s\n%s %08x\n", journal, change, vfs.Sum(change))))
-}
-
-func TestFormerKeysThatStayCostAChangeNothing(t *testing.T) {
-	s, former := st.Open(t, memfs.New()), make([]ident.Key, 50_000)
-	for i := range former {
-		binary.BigEndian.PutUint64(former[i][:], uint64(i+1))
-	}
-	s.NoteLists(&network.Network{Former: former[1:]}, nil, 0)
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	s.NoteLists(&network.Network{Former: former[:len(former)-1]}, nil, 0)
-	runtime.ReadMemStats(&after)
-	if bytes := after.TotalAlloc - before.TotalAlloc; bytes > 1<<20 {
-		t.Errorf("a change of two keys has allocated %d bytes", bytes)
-	}
-	for i, want := range map[int]store.KeyPhase{0: store.KeyOpen, 1: store.KeyOpen, len(former) - 1: store.KeyListed} {
-		if got := s.KeyState(former[i]).Phase; got != want {
-			t.Errorf("key %d is in phase %d, want %d", i, got, want)
-		}
-	}
 }

@@ -1,0 +1,26 @@
+# A node that returned beside an archive filled its disk with expired blocks
+
+**Found by** an independent tester (a model), on real processes.
+
+## How it showed
+
+A node with a consumer and 48 MiB came back after 100 minutes. Its application acknowledged each block at once, yet the node saved no live block for ten minutes.
+A plain stream stood still for five minutes at each diskful. If most peers were archives, the node filled up with no reader at all.
+
+## Cause
+
+For a consumer the base did not move, so expired blocks came by ordinary catch-up, which leaves no room for live ones. Retention then held each for five minutes, acknowledged or not.
+Where the base did move, it spared them as skipped blocks, which the node is owed, though they had expired.
+
+## Fix
+
+The base moves for a consumer too, and its lease is taken at once. The blocks of an expired skip go once they are delivered.
+Where most peers are archives the base stays. A block that came past the window then needs no five minutes if its streams are done with it, or none has handed it over and the peers still keep it.
+
+## Test
+
+`ReturnerGetsThroughAnArchive`, with one archive or four, and no reader, a stream or a consumer.
+
+## Cost
+
+The node is ready before it has its consumer's expired blocks, and a stream may have a block fetched twice. A consumer that acknowledges nothing still fills the store.

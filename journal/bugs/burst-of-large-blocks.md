@@ -22,7 +22,7 @@ Silence lets blocks through singly, and opens the window only after 10 s. Stripe
 | `producer-outruns-its-own-uplink` | 19 to 20 s | 2.7 s |
 
 A first version presumed only 4 MiB, and let nothing through for 5 s of silence. That held back a producer in a partition, and ten tests of the chain found it.
-Two others built their histories in one burst of 20 or 30 MB on a network of 3 MB/s, and expected no publish to wait. They now publish the same blocks in parts.
+Two others built their histories in one burst of 20 or 30 MB on a network of 3 MB/s, and expected no publish to wait. They now publish the same blocks a few at a time.
 
 ## Test
 

@@ -311,9 +311,7 @@ func TestAKeyThatIsListedAfterALostDiskBuildsOnItsReplacement(t *testing.T) {
 	w := newWorld(t, 5, 2)
 	producer := w.nodes[0]
 	w.nodes[1].publish(100)
-	for range 2 { // the window would hold a single burst back
-		w.history(1, 50, 200_000)
-	}
+	w.spread(producer.publishMany(100, 200_000)...)
 	for _, n := range w.nodes[1:] {
 		n.alter = withoutReceipts
 	}

@@ -76,7 +76,7 @@ func TestStripesOutsideTheUplinkCountAsUnqueued(t *testing.T) {
 	for name, depth := range map[string]int{"in the reserve": 0, "not taken on": 1} {
 		r := newRig(2, depth)
 		r.Originate(b.Header, b.coded, nil)
-		if bytes := r.Unqueued(); bytes < int(b.Header.Size)/3 || bytes > 2*int(b.Header.Size) {
+		if bytes := r.Unqueued(); bytes < int(b.Size)/3 || bytes > 2*int(b.Size) {
 			t.Errorf("%s: %d bytes wait", name, bytes)
 		}
 		if r.run(time.Minute); r.Unqueued() != 0 {

@@ -182,6 +182,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Confirmed versions beyond 48 were left out](versions-beyond-48-are-omitted.md)
 - [A burst of large blocks was accepted, and took half a minute](burst-of-large-blocks.md)
 - [A producer with 775,000 blocks took 40 s to start](producer-starts-slowly.md)
+- [Retries of a streamed block on a full disk were each pushed, and five other schedules (open)](hints-on-a-full-disk.md)
 
 ## Readers, positions and consumers
 

@@ -99,38 +99,60 @@ func TestAProducerHoldsItsAbandonedDraftsToItsRate(t *testing.T) {
 	}
 }
 
-func TestAKeyThatAbandonsDraftsSendsNoHintsUntilItsBlocksMakeUpForThem(t *testing.T) {
-	t.Parallel()
+// streamer returns a producer that sends hints.
+func streamer(t *testing.T) *node {
 	w := idleWorld(t, 1, 1)
 	n := w.nodes[0]
 	n.start()
 	n.pusher.Strategy = hinting{}
 	w.ready(n)
-	hintsOf := func(drafts int, seal bool) uint64 {
-		before := n.count("hints_published")
-		for range drafts {
-			body := w.body(1_200_000)
-			n.turn(func() {
-				b, err := n.Begin(chain.Opening{Producer: ident.KeyOf(keyOf(0)), Written: func() []byte { return body }})
-				if err != nil {
-					t.Fatal(err)
+	return n
+}
+
+// hintsOf streams some drafts, and returns how many hints have left.
+func (n *node) hintsOf(drafts, size int, seal bool) uint64 {
+	w, before := n.world, n.count("hints_published")
+	for range drafts {
+		body := w.body(size)
+		n.turn(func() {
+			b, err := n.Begin(chain.Opening{Producer: ident.KeyOf(keyOf(0)), Written: func() []byte { return body }})
+			if err != nil {
+				w.t.Fatal(err)
+			}
+			n.env.After(time.Second, func() {
+				if b.End(); seal {
+					n.Publish(chain.Request{Body: body, Built: &chain.Built{Building: b, Hash: sha256.Sum256(body)}}, func(chain.Progress) {})
 				}
-				n.env.After(time.Second, func() {
-					if b.End(); seal {
-						n.Publish(chain.Request{Body: body, Built: &chain.Built{Building: b, Hash: sha256.Sum256(body)}}, func(chain.Progress) {})
-					}
-				})
 			})
-			w.run(3 * time.Second)
-		}
-		return n.count("hints_published") - before
+		})
+		w.run(3 * time.Second)
 	}
+	return n.count("hints_published") - before
+}
+
+func TestHintsStopWhileTheDiskIsFull(t *testing.T) {
+	t.Parallel()
+	n := streamer(t)
+	n.disk.SetCapacity(n.disk.Used())
+	if sent := n.hintsOf(4, 300_000, true); sent != 1 {
+		t.Errorf("four tries on a full disk have sent %d hints", sent)
+	}
+	n.disk.SetCapacity(-1)
+	n.world.ready(n)
+	if sent := n.hintsOf(3, 300_000, true); sent != 2 {
+		t.Errorf("after a block was saved, two more have sent %d hints", sent)
+	}
+}
+
+func TestAKeyThatAbandonsDraftsSendsNoHintsUntilItsBlocksMakeUpForThem(t *testing.T) {
+	t.Parallel()
+	n := streamer(t)
 	for i, step := range []struct {
 		drafts int
 		seal   bool
 		hints  uint64
 	}{{5, true, 5}, {6, false, 2}, {2, true, 0}, {3, true, 3}} {
-		if sent := hintsOf(step.drafts, step.seal); sent != step.hints {
+		if sent := n.hintsOf(step.drafts, 1_200_000, step.seal); sent != step.hints {
 			t.Fatalf("step %d, %+v, sent %d hints", i, step, sent)
 		}
 	}

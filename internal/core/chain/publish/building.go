@@ -134,7 +134,7 @@ func (ks *Keys) sendHint(b *Building, body []byte, behind int) {
 	}
 	seq := ks.expectedSeq(b, behind)
 	sent, within := p.sent.AfterBytes(n.Now(), size, n.Network.Limits, log.OwnBurst)
-	if seq == 0 || !within || ks.networkBusy(ks.leaving(nil)) || !n.Bulk.MayHint() {
+	if seq == 0 || !within || ks.cannotSave || ks.networkBusy(ks.leaving(nil)) || !n.Bulk.MayHint() {
 		return
 	}
 	data, h := body[b.cut:][:size:size], block.NewHint(p.Key, seq, b.Label, b.cut, size, n.Network.Beta)

@@ -91,6 +91,7 @@ func (ks *Keys) originate(p *publisher, l *log.Log, group []*draft, restored *sh
 }
 
 func (ks *Keys) noteUnsaved(err error) {
+	ks.cannotSave = true
 	ks.node.Env.Count("save_failed")
 	ks.node.Env.Log.Error("cannot save this node's own block, so it is not published", "error", err)
 }
@@ -98,6 +99,7 @@ func (ks *Keys) noteUnsaved(err error) {
 // letOut spreads and reports a key's first draft, which is on disk.
 func (ks *Keys) letOut(p *publisher, l *log.Log, d *draft, body *shred.Body) {
 	h := d.header
+	ks.cannotSave = false
 	if p.last == nil || h.Seq >= p.last.Seq {
 		p.last = h
 	}

@@ -44,9 +44,11 @@ type Keys struct {
 	held       env.Time     // when a draft was last found waiting for the links or the window, or zero
 	overloaded bool         // a draft has been refused for the queue, and drafts are still being held
 	drafts     int
-	bytes      int         // of the drafts
-	encoded    int         // of those beyond queued
-	unsent     float64     // bytes that the unconfirmed blocks were taken to need at unsentAt
+	bytes      int     // of the drafts
+	encoded    int     // of those beyond queued
+	unsent     float64 // bytes that the unconfirmed blocks were taken to need at unsentAt
+	// cannotSave says that the store has refused the last block. No hints leave then, since each retry would push its bytes again.
+	cannotSave bool
 	unsentAt   env.Time    // see drainUnsent
 	up         float64     // see uplinkRate
 	latest     sentConfirm // see remind

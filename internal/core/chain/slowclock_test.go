@@ -3,9 +3,11 @@ package chain_test
 import (
 	"testing"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 )
 
-// restartAsIfAt starts a node whose wall clock shows an earlier time.
+// restartAsIfAt starts a node whose wall clock shows another time.
 func (n *node) restartAsIfAt(wall time.Time) {
 	epoch := n.world.paths.Epoch
 	n.world.paths.Epoch = epoch.Add(wall.Sub(n.world.wall()))
@@ -47,6 +49,18 @@ func TestSlowClock_RevivesNoExpiredBlock(t *testing.T) {
 // A node that was cut off at its stop cannot tell that its blocks came before those which its peers have pruned.
 func TestSlowClock_IsNotInferredOfANodeThatWasCutOff(t *testing.T) {
 	t.Parallel()
+	wantLateSiblingSpread(t, 0)
+}
+
+// Its peers hear the same of a fork that has truly expired.
+func TestFastClock_HidesNoSibling(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the sibling spreads")
+	wantLateSiblingSpread(t, 3*time.Hour)
+}
+
+// wantLateSiblingSpread has the only holder of a block whose number has expired restart, with a wall clock that is ahead by some time.
+func wantLateSiblingSpread(t *testing.T, ahead time.Duration) {
 	w := newWorld(t, 5, 1)
 	n, holder := w.nodes[1], w.nodes[4]
 	w.history(1, 4, 100)
@@ -63,7 +77,7 @@ func TestSlowClock_IsNotInferredOfANodeThatWasCutOff(t *testing.T) {
 	holder.push(sibling, body)
 	w.run(time.Second)
 	w.isolate()
-	holder.restart(nil)
+	holder.restartAsIfAt(w.wall().Add(ahead))
 	w.ready(holder)
 	w.run(3 * time.Second)
 	n.restart(nil)

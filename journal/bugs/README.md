@@ -189,6 +189,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A returned primary skipped its standby's first confirmed blocks](returned-primary-skips-its-standbys-blocks.md)
 - [An expired sibling was a gap, though an archive had it](expired-sibling-is-a-false-gap.md)
 - [A node with a slow wall clock brought expired blocks back](slow-clock-revives-expired-blocks.md)
+- [A consumer's node never sought blocks again once their holder returned](consumer-never-seeks-again.md)
 - [An expired replacement's record did not name the original](replacement-hides-its-expired-original.md)
 - [A hole among blocks that were signed again looked like a fork](hole-among-resigned-blocks.md)
 - [An expired block that a node cannot take holds up streams from later positions](abandoned-stream-holds-the-search.md)

@@ -26,3 +26,7 @@ To raise the base's own date would have been shorter, but that date also says wh
 ## Not tried
 
 A backup of a running node can have a consumer from before it read a sibling, and heads from after that was pruned. By reading, the restored node leaves the sibling out. The application had acknowledged it.
+
+## Blocks that go early
+
+`TestRestart_BringsBackNoBlockThatWasPrunedEarly` is expected to fail. A record that all blocks up to a number are gone would end it. It was not built: a start would then also leave out a young block whose file was unreadable at that pruning. The blocks that come back are genuine, and take no further room.

@@ -22,6 +22,8 @@ const (
 	readAheadBlocks = 1024
 	// renewWithin is how long an asker has to renew its lease, from the Prune that wakes it.
 	renewWithin = 20 * time.Second
+	// searchesPerGrace is how often in that time a consumer's blocks that nobody had are sought again.
+	searchesPerGrace = 3
 	// maxLeases bounds those of one producer. An asker that loses its lease takes another when it is next woken.
 	maxLeases = 256
 )
@@ -59,6 +61,12 @@ type Asker uint64
 type finding struct {
 	Range
 	lastAsker Asker
+}
+
+// lostRange is a range of blocks that nobody had at a time, on the store's clock.
+type lostRange struct {
+	Range
+	at time.Duration
 }
 
 // NewAsker returns the number of a new follower. No earlier search answers it.
@@ -193,7 +201,7 @@ func (q *Leases) WantVersions(asker Asker, versions ...Position) (open []Positio
 func (q *Leases) GivenUp(p Position) bool {
 	q.mu.RLock()
 	defer q.mu.RUnlock()
-	return slices.ContainsFunc(q.index.of(p.Producer).givenUp, func(r Range) bool { return r.First <= p.Seq && p.Seq <= r.Last })
+	return slices.ContainsFunc(q.index.of(p.Producer).givenUp, func(r lostRange) bool { return r.First <= p.Seq && p.Seq <= r.Last })
 }
 
 // FirstOpen returns the lowest number from one on that is neither held nor established to be gone for an asker.
@@ -353,10 +361,11 @@ func (q *Leases) Wanted() (wanted []Hole) {
 	return wanted
 }
 
-// leaseForConsumers keeps a lease at the lowest block below the base that a consumer is owed, and that is not known to be gone.
-// Peers would otherwise prune it before its stream comes.
+// leaseForConsumers keeps a lease at the lowest block below the base that a consumer is owed, and that was not lately found gone.
+// Peers would otherwise prune it before its stream comes. So a holder that returns is asked several times within the grace.
 func (p *space) leaseForConsumers(h *history) {
-	hole := p.firstHole(h)
+	x := p.index
+	hole := p.firstHoleSince(h, x.clock-(x.retention-x.window)/searchesPerGrace)
 	owed := hole <= h.beforeBase.Seq
 	if owed && h.keeper == 0 {
 		p.index.lastAsker++
@@ -429,9 +438,8 @@ func (q *Leases) SetGone(hole Hole) {
 		h.gone = slices.DeleteFunc(h.gone, func(f finding) bool { return f.First == hole.First })
 		h.gone = env.AppendLatest(h.gone, maxFindings, finding{hole.Range, hole.LastAsker})
 		h.goneStale = false
-		if !slices.Contains(h.givenUp, hole.Range) {
-			h.givenUp = env.AppendLatest(h.givenUp, maxFindings, hole.Range)
-		}
+		h.givenUp = slices.DeleteFunc(h.givenUp, func(r lostRange) bool { return r.Range == hole.Range })
+		h.givenUp = env.AppendLatest(h.givenUp, maxFindings, lostRange{hole.Range, q.index.clock})
 		q.index.touch(h)
 	})
 }

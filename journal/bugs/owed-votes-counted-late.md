@@ -26,3 +26,15 @@ Only fetched votes are spared. The uncounted ones are then at most the batch tha
 ## Cost
 
 `drop_vote_no_time` and `votes_regained` both rise more on such a node.
+
+## In the simulated storm
+
+`vote-storm` with `--per-machine=20 --slowdown=1.55 drain=20s`, seed 1:
+
+| nodes | blocks' p95 in s, `dfdd41a6` and now | votes delivered, `dfdd41a6` and now |
+| --- | --- | --- |
+| 80 | 0.93, 0.94 | 99.62%, 99.71% |
+| 160 | 1.17, 1.19 | 98.96%, 99.07% |
+| 500 | not run again, 1.73 | not run again, 96.36% |
+
+At 500 nodes no vote is uncounted now. But the figures on record for `dfdd41a6` at that size are better: 1.15 s, and 1.7% lost. That difference has not been traced, and needs both builds on one seed.

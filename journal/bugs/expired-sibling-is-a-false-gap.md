@@ -18,6 +18,8 @@ Three things differ from a hole, so that no stream waits for good. A version bey
 
 A node behind sentries sets `wide` without `search`. A sentry of `dfdd41a6` keeps one search for each producer and private peer, and two with different nonces would have begun each other again without end.
 
+A second tester (a model) had the same false gap for a damaged version, after 2 s without a link, and a read by hash that said *not found*. Such a read is now *unavailable* while most peers leave its search unanswered (`TestReadByHash_SilenceIsNoAnswer`, which failed before).
+
 ## Test
 
 `TestVersionGap_AFarArchiveSuppliesTheSibling` and `TestVersionGap_SilenceIsNoAnswer` failed before. The other `TestVersionGap` tests cover a sentry, a holder that sends nothing and a sealed key. The tester's script passes.

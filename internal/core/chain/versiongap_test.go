@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -175,4 +178,21 @@ func TestVersionGap_ASealedKeysSiblingIsNotAwaited(t *testing.T) {
 	if wanted := w.nodes[1].Store.Leases.WantedVersions(); len(wanted) > 0 || w.nodes[1].holds(sibling) {
 		t.Errorf("the node has taken the sibling, or still seeks %v", wanted)
 	}
+}
+
+func TestReadByHash_SilenceIsNoAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 1)
+	n := w.nodes[3]
+	held := w.history(1, 2, 100)[0]
+	unknown := store.Position{Producer: held.Producer, Seq: held.Seq, Hash: ident.Hash{1}}
+	notFound := func() bool { return n.lackingNow(unknown) == chain.OtherHash }
+	w.isolate(n.index)
+	for range 16 {
+		if w.run(time.Second / 2); notFound() {
+			t.Fatal("the read fails, though no peer has answered")
+		}
+	}
+	w.isolate()
+	w.until(30*time.Second, "the read fails", notFound)
 }

@@ -69,7 +69,10 @@ func (s *versionSearch) isFor(h *block.Header) bool {
 
 // Seek notes a read of an unknown version, and reports whether peers have yet to answer for it.
 // A result stands for GoneAfter. A later read asks again, since a holder may have returned.
-func (vs *VersionSearches) Seek(p store.Position) (pending bool) { return vs.seek(p, false) }
+// A search that most peers have left unanswered counts as pending.
+func (vs *VersionSearches) Seek(p store.Position) (pending bool) {
+	return vs.seek(p, false) || vs.unheard(p)
+}
 
 func (vs *VersionSearches) seek(p store.Position, urgent bool) (pending bool) {
 	now := vs.node.Now()

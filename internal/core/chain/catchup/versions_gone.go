@@ -48,7 +48,7 @@ func (gs *Gaps) SeekVersions() {
 		if i := slices.IndexFunc(before, isFor); i >= 0 && before[i].log == l {
 			v = before[i]
 		}
-		v.read = !gs.wants.versions.Seek(p) || v.read
+		v.read = !gs.wants.versions.seek(p, false) || v.read
 		gs.versions = append(gs.versions, v)
 	}
 	for _, v := range before {

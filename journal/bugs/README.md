@@ -432,6 +432,8 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Blocks that waited for a full disk were saved after the seal](full-disk-saves-past-a-seal.md)
 - [A key with the same first eight bytes sealed another](namesake-seals-a-key.md)
 - [A withdrawn seal opened a key that was no producer](withdrawn-seal-opens-a-key.md)
+- [A node that missed a key's return kept its seal](missed-return-keeps-a-seal.md)
+- [A seal that no list had overruled the end that all named](kept-seal-overrules-a-named-end.md)
 - [Under a seal with no end, a new node took a thief's blocks](bare-seal-takes-trusted-heads.md)
 - [A sealed key's corrected block stayed rejected](sealed-correction-stays-rejected.md)
 - [A validator never heard of a removed key's expired blocks](base-without-a-witness.md)

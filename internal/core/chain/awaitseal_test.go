@@ -127,14 +127,18 @@ func TestAJoinerThatHearsOnlyThievesTakesNoForgedBlock(t *testing.T) {
 }
 
 // quotesOf returns what a node sends when it is asked for quotes.
-func (a *agreeing) quotesOf(n *node) (quotes []*wire.Quote) {
+func (a *agreeing) quotesOf(n *node) []*wire.Quote {
+	return a.answerTo(n, &wire.AskQuotes{Pages: true})
+}
+
+func (a *agreeing) answerTo(n *node, question *wire.AskQuotes) (quotes []*wire.Quote) {
 	n.alter = func(m wire.Message) wire.Message {
 		if q, ok := m.(*wire.Quote); ok {
 			quotes = append(quotes, q)
 		}
 		return m
 	}
-	n.receive(a.thieves[1], &wire.AskQuotes{Pages: true})
+	n.receive(a.thieves[1], question)
 	a.run(time.Second)
 	n.alter = nil
 	return quotes

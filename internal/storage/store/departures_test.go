@@ -98,6 +98,7 @@ func TestASealKeepsItsEndsUntilItsKeyIsAProducer(t *testing.T) {
 		{network.Network{}, false, store.KeySealed, end(8, true)},
 		{network.Network{Retired: []network.Retired{{Key: st.Alice, Sealed: true}}}, true, store.KeySealed, end(8, true)},
 		{network.Network{Retired: end(5, false)}, false, store.KeySealed, end(5, true)},
+		{network.Network{Retired: []network.Retired{{Key: st.Alice, Sealed: true}}}, false, store.KeySealed, nil},
 		{network.Network{Producers: alice}, false, store.KeyListed, nil},
 		{network.Network{Former: alice}, false, store.KeyOpen, nil},
 	} {

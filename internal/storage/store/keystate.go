@@ -20,7 +20,7 @@ const (
 	KeyListed KeyPhase = iota
 	// KeyOpen is the phase of a key that has left. Peers' word is enough for its blocks until KeyState.SealAt.
 	KeyOpen
-	// KeySealed is the phase of a key that a list has sealed. Only making it a producer ends that.
+	// KeySealed is the phase of a key that a list has sealed. Only its return as a producer ends that, here or on most trusted nodes.
 	KeySealed
 )
 
@@ -29,10 +29,12 @@ type KeyState struct {
 	Phase KeyPhase
 	// SealAt is when time seals the key unless the node pauses. It is Never for a listed key.
 	SealAt env.Time
-	// Ends are the last blocks of its branches, the highest first. A sealed key keeps them until others are named. Do not change the slice.
+	// Ends are the last blocks of its branches, the highest first. A sealed key keeps them until it has other entries. Do not change the slice.
 	Ends []network.Retired
 	// Revocable says that the seal ends with the entries that make it.
 	Revocable bool
+	// Agreed says that most trusted nodes have stated the seal.
+	Agreed bool
 }
 
 // departure is the stored state of a key that has left.
@@ -51,6 +53,7 @@ type term struct {
 	SealAt    time.Duration `json:"seal_at_ns"`
 	Sealed    bool          `json:"sealed,omitempty"`
 	Revocable bool          `json:"revocable,omitempty"`
+	Agreed    bool          `json:"agreed,omitempty"`
 }
 
 func (t term) sealedForGood() bool { return t.Sealed && !t.Revocable }
@@ -61,7 +64,7 @@ func (t *term) sealBy(at time.Duration) { t.SealAt = cmp.Or(min(t.SealAt, at), -
 // under returns a departure once the lists have some entries for its key, at a time on the clock of SealAt.
 func (d departure) under(entries []network.Retired, revocable bool, now time.Duration) departure {
 	ends := slices.DeleteFunc(slices.Clone(entries), func(r network.Retired) bool { return r.Seq == 0 && r.Sealed })
-	if len(ends) > 0 || !d.sealedForGood() {
+	if len(ends) > 0 || len(entries) > 0 && !revocable || !d.sealedForGood() {
 		d.ends = ends
 	}
 	if !d.sealedForGood() {
@@ -165,7 +168,7 @@ func (s *Store) EachKeyState(each func(ident.Key, KeyState)) {
 }
 
 func (s *Store) stateOf(d *departure) KeyState {
-	state := KeyState{Phase: KeyOpen, SealAt: d.SealAt + s.index.departures.paused - s.epoch, Ends: d.ends, Revocable: d.Revocable}
+	state := KeyState{Phase: KeyOpen, SealAt: d.SealAt + s.index.departures.paused - s.epoch, Ends: d.ends, Revocable: d.Revocable, Agreed: d.Agreed}
 	if d.Sealed {
 		state.Phase = KeySealed
 	}
@@ -202,6 +205,26 @@ func (s *Store) SealBy(key ident.Key, by env.Time) {
 		state.sealBy(s.epoch + by - d.paused)
 		s.index.setDeparture(key, state)
 	}
+}
+
+// NoteSealAgreed notes that most trusted nodes state a key's seal, if it has one that is not revocable.
+func (s *Store) NoteSealAgreed(key ident.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if state := s.index.departures.byKey[key]; state.sealedForGood() && !state.Agreed {
+		state.Agreed = true
+		s.index.setDeparture(key, state)
+	}
+}
+
+// LiftSeal ends a list's seal and forgets its ends. The key gets no new time, so time has sealed it.
+func (s *Store) LiftSeal(key ident.Key) {
+	s.update(func() {
+		if state, left := s.index.departures.byKey[key]; left {
+			state.Sealed, state.Agreed, state.ends = false, false, nil
+			s.index.setDeparture(key, state)
+		}
+	})
 }
 
 // PutOffSeals takes a time up to now in which the node could not catch up, and which so does not count.

@@ -185,11 +185,11 @@ func (ag *Agreement) statesSeal(key ident.Key, state store.KeyState) bool {
 	return ag.listsSeal(key) || state.Phase == store.KeySealed && !state.Revocable && !ag.lists.IsProducer(key)
 }
 
-// stateOf leaves out the time, which is filled in for each answer. The ends in the node's own lists come before those that it has
-// from the others, so that a wrong end can be mended.
+// stateOf leaves out the time, which is filled in for each answer. The entries in the node's own lists, sealed or not, come before the ends
+// that it has kept or has from the others, so that a wrong end can be mended or taken back.
 func (ag *Agreement) stateOf(key ident.Key, state store.KeyState) wire.KeyState {
 	s, entries := wire.KeyState{Key: key, Sealed: ag.statesSeal(key, state)}, ag.ownEntries(key)
-	if s.Sealed && (!ag.listsSeal(key) || entries[0].Seq == 0) {
+	if s.Sealed && len(entries) == 0 {
 		entries = state.Ends
 	}
 	for _, r := range entries {

@@ -160,6 +160,10 @@ func (ag *Agreement) count() {
 	ag.stale, ag.countedAt = map[ident.Key]bool{}, ag.node.Now()
 	for key := range keys {
 		relisted = ag.countKey(key, heard) || relisted
+		if ag.missedReturn(key) {
+			ag.node.Store.LiftSeal(key)
+			relisted = true
+		}
 	}
 	if ag.listedSum != listedSum {
 		ag.storeFacts()
@@ -171,7 +175,21 @@ func (ag *Agreement) count() {
 	}
 	for key := range keys {
 		ag.followSealTimes(key, heard)
+		if ag.agreesOnSeal(key) && !ag.OnlyQuoted(key) {
+			ag.node.Store.NoteSealAgreed(key)
+		}
 	}
+}
+
+// agreesOnSeal reports whether the fact stands that a key is sealed.
+func (t *tally) agreesOnSeal(key ident.Key) bool {
+	return slices.Contains(t.facts[key], fact{Retired: network.Retired{Key: key, Sealed: true}})
+}
+
+// missedReturn reports whether the node keeps a seal from before a key was last a producer. Trusted nodes state a seal until then,
+// so it does if most have stated the seal, and now say that the key has left without one. Their leaving the key out shows no return.
+func (ag *Agreement) missedReturn(key ident.Key) bool {
+	return len(ag.facts[key]) > 0 && !ag.agreesOnSeal(key) && !ag.listsSeal(key) && ag.node.Store.KeyState(key).Agreed
 }
 
 // markAll makes every key stale of which something stands or is said.
@@ -253,8 +271,7 @@ func (ag *Agreement) OnlyQuoted(key ident.Key) bool {
 		e := v.states[key]
 		return v.whole && e != nil && e.state.Sealed || v.seals.current() && v.seals.list.entryOf(key) != nil
 	}
-	return slices.Contains(ag.facts[key], fact{Retired: network.Retired{Key: key, Sealed: true}}) && !ag.listsSeal(key) &&
-		log.Count(ag.views, seals) < ag.node.Trust.Majority()
+	return ag.agreesOnSeal(key) && !ag.listsSeal(key) && log.Count(ag.views, seals) < ag.node.Trust.Majority()
 }
 
 // shownBy returns a trusted node's state of a key, or nil, with its signed seals standing in for an answer that is not whole.

@@ -1,0 +1,89 @@
+package chain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+func TestSealEndsOnANodeThatMissedTheKeysReturn(t *testing.T) {
+	t.Parallel()
+	for name, inOwnLists := range map[string]bool{"agreed": false, "in its own lists too": true} {
+		t.Run(name, func(t *testing.T) {
+			a := newAgreeing(t)
+			away, untold, told := []*node{a.plain, a.trusted[4]}, a.nodes[8], a.nodes[:6]
+			a.give(a.nodes, a.removal())
+			if a.give(a.trusted[:4], a.seal()); inOwnLists {
+				a.give(append(away, untold), a.seal())
+			}
+			a.run(20 * time.Second)
+			for _, n := range away {
+				n.kill()
+			}
+			a.give(told, network.Members{Producers: a.listed.Producers})
+			a.run(20 * time.Second)
+			missed := a.nodes[0].publish(100)
+			a.run(5 * time.Second)
+			a.give(append(slices.Clone(told), untold), a.removal())
+			a.run(10 * time.Second)
+			for _, n := range away {
+				n.restart(nil)
+			}
+			a.until(time.Minute, "all have the later block", func() bool {
+				return away[0].holds(missed) && away[1].holds(missed) && untold.holds(missed)
+			})
+		})
+	}
+}
+
+func TestSealStaysThatNoTrustedNodeHasStated(t *testing.T) {
+	t.Parallel()
+	a := newAgreeing(t)
+	a.give([]*node{a.plain}, a.seal())
+	a.run(10 * time.Second)
+	a.give(a.nodes, a.removal())
+	if a.run(20 * time.Second); a.plain.Store.KeyState(a.nodes[0].key).Phase != store.KeySealed {
+		t.Error("the seal has ended")
+	}
+}
+
+func TestSealsWrongEndCanBeReplaced(t *testing.T) {
+	t.Parallel()
+	for name, bare := range map[string]bool{"by an unsealed end": false, "by a bare seal": true} {
+		t.Run(name, func(t *testing.T) {
+			a := newAgreeing(t)
+			forged := a.extend(a.history[2], 1, a.nodes)[0]
+			a.spread(forged)
+			wrong, mended := network.EndAt(forged), network.EndAt(a.history[2])
+			if wrong.Sealed = true; bare {
+				mended = network.Retired{Key: wrong.Key, Sealed: true}
+			}
+			for _, entries := range [][]network.Retired{{wrong}, {mended}, nil} {
+				a.give(a.nodes, network.Members{Producers: a.remaining(), Retired: entries})
+				a.run(20 * time.Second)
+				if len(entries) > 0 && entries[0] == wrong {
+					continue
+				}
+				a.rejoin(a.plain)
+				if a.run(15 * time.Second); a.plain.holds(forged) || a.plain.holds(a.history...) == bare {
+					t.Fatalf("under %v the joiner holds %v", entries, a.plain.Store.Ranges(wrong.Key))
+				}
+			}
+		})
+	}
+}
+
+// Earlier releases ask for no pages, and can read none.
+func TestQuotes_AQuestionWithoutPagesGetsTheLists(t *testing.T) {
+	t.Parallel()
+	a := newAgreeing(t)
+	a.sealAndMute()
+	quotes := a.answerTo(a.nodes[1], &wire.AskQuotes{})
+	if len(quotes) != len(a.trusted) || slices.ContainsFunc(quotes, func(q *wire.Quote) bool { return q.Question.Kind != wire.WordSeals }) {
+		t.Errorf("the answer is %+v", quotes)
+	}
+}

@@ -137,12 +137,12 @@ func TestARunningNodeLosesUDPAndGetsItBack(t *testing.T) {
 func TestASiteThatLosesUDPGoesOnOverTCP(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		inside int
-		outage time.Duration // of TCP too, in which they evict all outside
-	}{{10, 0}, {2, 40 * time.Second}} {
+		inside, outside int
+		outage          time.Duration // of TCP too, in which they evict all outside
+	}{{10, 10, 0}, {2, 10, 40 * time.Second}, {12, 4, 0}} {
 		nodetest.Virtual(t, func(t *testing.T) {
-			members := autoNet(t, 10+c.inside).StartAll()
-			outside, site := members[:10], members[10:]
+			members := autoNet(t, c.outside+c.inside).StartAll()
+			outside, site := members[:c.outside], members[c.outside:]
 			time.Sleep(time.Minute)
 			var neighbours []string
 			for _, m := range site {
@@ -160,7 +160,10 @@ func TestASiteThatLosesUDPGoesOnOverTCP(t *testing.T) {
 				m.NoCalls.Store(false)
 			}
 			id := outside[0].MustPublish([]byte("from outside"))
-			time.Sleep(30 * time.Second)
+			for i := range 30 { // which keeps them from taking themselves for cut off
+				_, _ = site[i%len(site)].Submit(t.Context(), larkcast.NextSeq, nodetest.Random(1000))
+				time.Sleep(time.Second)
+			}
 			for _, m := range site {
 				if _, err := m.Fetch(id); err != nil {
 					t.Errorf("one of %d nodes inside says %v, and has %+v", c.inside, err, statusOf(t, m).Peers)

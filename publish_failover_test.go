@@ -17,6 +17,7 @@ import (
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -297,6 +298,22 @@ func TestRetry_OnlyTheNodeOfTheFirstTryMakesTheBlock(t *testing.T) {
 			must(t, m.AdmitsDraft(d, len(d.Body))) // a first try that comes no further
 			d.Retry = true
 			mustPublish(t, m, d)
+		}
+	})
+}
+
+func TestRetry_AFirstTryOutlastsARestart(t *testing.T) {
+	knownbug.Expect(t, "after the restart")
+	nodetest.Virtual(t, func(t *testing.T) {
+		m, ctx := sharing(t, sharedPrivate)[2], nodetest.Context(t)
+		d := shared(larkcast.NextSeq, "cut off")
+		d.RequestID = "id"
+		must(t, m.AdmitsDraft(d, len(d.Body)))
+		must(t, m.Close())
+		must(t, m.Start().WaitReady(ctx))
+		d.Retry = true
+		if _, err := m.PublishDraft(ctx, d); err != nil {
+			t.Errorf("after the restart: %v", err)
 		}
 	})
 }

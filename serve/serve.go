@@ -132,8 +132,8 @@ func (s *Server) serve(l net.Listener, handler http.Handler) {
 	s.running.Go(func() { s.fail(serveError{fmt.Errorf("serving the API: %w", httpapi.Serve(server, l, s.connections))}) })
 }
 
-// Close ends all streams, and gives other requests a second to finish. It then leaves the server's topics, which the next
-// server subscribes to again. It returns why a listener failed, if one did, or else what [larkcast.Topic.Close] does.
+// Close ends all streams, and gives other requests a second to finish. The node goes on reading the
+// server's topics, and the next server takes them over. It returns why a listener failed, if one did.
 func (s *Server) Close() error {
 	s.fail(nil)
 	ctx, cancel := context.WithTimeout(context.Background(), stopPatience)
@@ -144,12 +144,9 @@ func (s *Server) Close() error {
 		}
 	}
 	s.running.Wait()
-	err := s.topics.Close()
-	if err != nil {
-		s.log.Warn("stopping with posts that may have reached nobody", "error", err)
-	}
+	s.topics.Release()
 	if failure, ok := errors.AsType[serveError](context.Cause(s.ctx)); ok {
 		return failure
 	}
-	return err
+	return nil
 }

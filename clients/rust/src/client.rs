@@ -141,7 +141,13 @@ impl Client {
 
     /// Returns the head of a success. The node may take `wait` for that.
     pub(crate) async fn send(&self, request: RequestBuilder, wait: Duration) -> Result<Response> {
-        let answer = self.within(wait.saturating_add(SILENCE), request.send()).await?;
+        self.send_noting(request, wait, &mut false).await
+    }
+
+    /// Is `send`, and sets `unsent` if no connection was made.
+    pub(crate) async fn send_noting(&self, request: RequestBuilder, wait: Duration, unsent: &mut bool) -> Result<Response> {
+        let sent = async { request.send().await.inspect_err(|failure| *unsent = failure.is_connect()) };
+        let answer = self.within(wait.saturating_add(SILENCE), sent).await?;
         let status = answer.status();
         if status.is_success() {
             return Ok(answer);
@@ -155,7 +161,11 @@ impl Client {
     }
 
     pub(crate) async fn call<T: DeserializeOwned>(&self, request: RequestBuilder, wait: Duration) -> Result<T> {
-        let answer = self.send(request, wait).await?;
+        self.decode(self.send(request, wait).await).await
+    }
+
+    pub(crate) async fn decode<T: DeserializeOwned>(&self, answer: Result<Response>) -> Result<T> {
+        let answer = answer?;
         Ok(serde_json::from_slice(&self.body(answer).await?)?)
     }
 

@@ -127,13 +127,14 @@ impl Client {
         loop {
             let (mut url, wait) = (self.url(&["blocks"]), if confirm { left() } else { Duration::ZERO });
             draft.add_query(&mut url, &name, wait);
-            let cause = match self.call(self.request_to(Method::POST, url).body(draft.body.clone()), wait).await {
+            let (request, mut unsent) = (self.request_to(Method::POST, url).body(draft.body.clone()), false);
+            let cause = match self.decode(self.send_noting(request, wait, &mut unsent).await).await {
                 // A node that stops tells those who wait that their blocks are pending.
                 Err(cause) if cause.is_transient() || confirm && cause.code() == Some(Code::Pending) => cause,
                 settled => return settled,
             };
             if let Name::Request { retry, .. } = &mut name {
-                *retry |= !matches!(cause.code(), Some(Code::Busy | Code::NotReady));
+                *retry |= !unsent && !matches!(cause.code(), Some(Code::Busy | Code::NotReady));
             }
             let named = if let Error::Refused(refusal) = &cause { refusal.retry_after_s } else { None };
             let pause = named.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()).unwrap_or(PAUSE);
@@ -176,6 +177,8 @@ impl Producer {
     }
 
     /// Is [`Client::submit`] with the key's next number.
+    ///
+    /// [`Code::Ambiguous`] says that an answer was lost, and that the node cannot tell whether the block was made.
     pub async fn submit(&mut self, draft: Draft) -> Result<BlockId> {
         /// Each redirection is followed by another only if a second node publishes for the key.
         const REDIRECTIONS: usize = 4;
@@ -188,7 +191,7 @@ impl Producer {
                 settled => return settled,
             };
             let other = match refusal.code {
-                Code::WrongSeq | Code::Ambiguous => refusal.next,
+                Code::WrongSeq => refusal.next,
                 Code::Signed if self.replaces => refusal.refused,
                 Code::LostBlock if self.replaces => refusal.lost,
                 _ => None,

@@ -425,6 +425,23 @@ async fn a_producer_waits_for_a_node_that_is_down() {
 }
 
 #[tokio::test]
+async fn a_producer_makes_no_second_block_if_its_first_try_is_in_doubt() {
+    let folder = Network::new();
+    let node = axum::Router::new().fallback(async |uri: axum::http::Uri| {
+        let (status, code) = match uri.query().unwrap() {
+            query if query.contains("retry=false") => (503, "stopping"),
+            query if query.contains("retry=true") => (409, "ambiguous"),
+            _ => (400, "invalid"),
+        };
+        let refusal = serde_json::json!({ "code": code, "error": code, "earlier": 2, "next": 3 });
+        (axum::http::StatusCode::from_u16(status).unwrap(), axum::Json(refusal))
+    });
+    tokio::spawn(axum::serve(tokio::net::UnixListener::bind(folder.path("api.sock")).unwrap(), node).into_future());
+    let mut producer = Producer::new(&Client::unix(folder.path("")).unwrap(), SecretKey::from_seed([1; 32]).public());
+    assert_eq!(producer.submit(draft("once")).await.unwrap_err().code(), Some(Code::Ambiguous));
+}
+
+#[tokio::test]
 async fn a_publish_outlasts_a_clean_restart() {
     let network = Network::new();
     let mut node = network.node("a");

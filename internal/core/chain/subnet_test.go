@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // Node 0 remembers nine others, of which three are left, so only ready peers can give it a quorum.
@@ -82,6 +85,42 @@ func TestANewNodeTellsAPublicNetworkByItsBootstrapList(t *testing.T) {
 			}
 		})
 	}
+}
+
+// forgottenAmongLeavers leaves four nodes of one public subnet, and restarts one whose memory is full of nodes that have left.
+func forgottenAmongLeavers(t *testing.T, bootstrap int) {
+	w := idleWorld(t, 4, 1)
+	for i, n := range w.nodes {
+		n.ip = netip.AddrFrom4([4]byte{44, 1, 1, byte(1 + i)})
+	}
+	n := w.nodes[3]
+	for _, listed := range w.nodes[:bootstrap] {
+		n.bootstrap = append(n.bootstrap, chain.BootstrapAt(listed.address())...)
+	}
+	for _, other := range w.nodes {
+		other.start()
+	}
+	w.ready(w.nodes...)
+	var leavers []store.Peer
+	for i := range byte(64) {
+		leavers = append(leavers, store.Peer{Key: ident.Key{1, i}, Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{45, 1, i, 1}), 0)})
+	}
+	if err := n.Store.SetPeers(leavers); err != nil {
+		t.Fatal(err)
+	}
+	if n.restart(nil); !w.clock.RunUntil(time.Minute, n.Ready) {
+		t.Errorf("beside three ready peers it says %q", n.Why())
+	}
+}
+
+func TestScaleDown_BootstrapNodesCountThoughLeaversFillTheMemory(t *testing.T) {
+	t.Parallel()
+	forgottenAmongLeavers(t, 3)
+}
+
+func TestScaleDown_OtherPeersCountThoughLeaversFillTheMemory(t *testing.T) {
+	knownbug.Expect(t, "beside three ready peers")
+	forgottenAmongLeavers(t, 1)
 }
 
 // Node 3 restarts beside the others that a scale-down has left. Node 0 is its bootstrap node.

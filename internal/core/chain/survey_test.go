@@ -69,6 +69,25 @@ func TestLostDisk_SignsOnceAllButOneTrustedNodeAnswer(t *testing.T) {
 	}
 }
 
+func TestFailover_AStandbysOldAnswersDoNotCount(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10, 1)
+	primary, standby := w.nodes[0], w.nodes[9]
+	w.trust(w.nodes[1:6]...)
+	w.spread(primary.publish(100))
+	standby.signers = []signer.Signer{signer.Of(primary.private)}
+	standby.restart(nil)
+	w.ready(standby)
+	w.run(time.Minute)
+	w.isolate(0, 1, 2, 6)
+	confirmed := primary.publish(100)
+	primary.kill()
+	w.run(12 * time.Second)
+	if p := standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}); !errors.Is(p.Err, chain.ErrNotReady) {
+		t.Errorf("after the confirmed block %d, the standby's publish gave %+v", confirmed.Seq, p)
+	}
+}
+
 func TestLostDisk_ForceReadyEndsTheHold(t *testing.T) {
 	t.Parallel()
 	w, producer := confirmedByTwoOfFive(t, false)

@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"bufio"
 	"bytes"
+	"crypto"
 	"errors"
 	"fmt"
 	"io"
@@ -82,6 +83,42 @@ func TestStalledUploadsTakeBoundedMemoryAndShutNobodyOut(t *testing.T) {
 		answerOn(t, begin(post(5)+"small"), http.StatusOK)
 		time.Sleep(2100 * time.Millisecond)
 		answerOn(t, begin(post(len(body))+string(body)), http.StatusOK)
+	})
+}
+
+func TestAFirstTryThatFindsNoRoomCanBeRetried(t *testing.T) {
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 1)
+		key := net.ListProducers(1)[0]
+		net.Members[0].Config.Signers = []crypto.Signer{key}
+		server := nodetest.Server(t, net.StartAll()[0].Serve())
+		publish := func(query string, body io.Reader, size int64) int {
+			request, err := http.NewRequest(http.MethodPost, server.URL+"/v1/blocks?"+query, body)
+			must(t, err)
+			request.ContentLength = size
+			answer, err := server.Client().Do(request)
+			if err != nil {
+				return 0
+			}
+			defer answer.Body.Close()
+			return answer.StatusCode
+		}
+		stalled, end := io.Pipe()
+		for range 9 {
+			go publish("", stalled, larkcast.MaxBlockSize/2)
+		}
+		time.Sleep(100 * time.Millisecond)
+		query, body := "request=one&producer="+larkcast.Key(key[32:]).String(), nodetest.Random(8<<20)
+		for range 6 {
+			go publish("", stalled, larkcast.MaxBlockSize/2)
+		}
+		time.Sleep(100 * time.Millisecond)
+		first := publish(query, bytes.NewReader(body), int64(len(body)))
+		end.CloseWithError(io.ErrClosedPipe)
+		time.Sleep(time.Minute)
+		if retry := publish(query+"&retry=true", bytes.NewReader(body), int64(len(body))); first != http.StatusTooManyRequests || retry != http.StatusOK {
+			t.Errorf("the first try got %d, and the retry %d", first, retry)
+		}
 	})
 }
 

@@ -34,6 +34,8 @@ type Block struct {
 	Expired bool
 	// Rejected says that the application has rejected this header.
 	Rejected bool
+	// Damaged says that its body has to be fetched again.
+	Damaged bool
 	// Folded says that an outline leaves out the numbers between the block before and this one.
 	Folded bool
 }

@@ -47,7 +47,8 @@ type view struct {
 }
 
 func (t *tree) newView(history History, first, last uint64, near ...uint64) *view {
-	held := history.Outline(first, last, near)
+	// A reader that has accepted the loss of a damaged version does not wait for it. It gets it if it is ever whole again.
+	held := slices.DeleteFunc(history.Outline(first, last, near), func(b Block) bool { return b.Damaged && b.Seq <= t.vague })
 	v := &view{history: history, first: first, salt: t.salt, blocks: make([]verdict, len(held))}
 	for i, b := range held {
 		v.blocks[i].Block = b

@@ -109,7 +109,7 @@ func (h *history) hiddenAside(first, last uint64) (hidden []*entry) {
 	add := func(seq uint64) {
 		for _, a := range h.aside[seq] {
 			known := func(e *entry) bool { return e.Header.SameBlock(a.Header) }
-			replaced := a.retained && slices.ContainsFunc(h.versions(seq), func(e *entry) bool { return e.Header.Replaces })
+			replaced := a.retained && slices.ContainsFunc(h.versions(seq), func(e *entry) bool { return e.Header.Replaces && e.Header.Rank() >= a.Header.Rank() })
 			if len(h.versions(seq)) > 0 && !replaced && h.withHash(seq, a.Header.Hash) == nil && !slices.ContainsFunc(hidden, known) {
 				hidden = append(hidden, a.entry)
 			}

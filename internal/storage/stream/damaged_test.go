@@ -48,7 +48,10 @@ func TestADamagedVersionThatNobodyHasIsAGap(t *testing.T) {
 	expect(t, f, "")
 	s.Leases.SetVersionGone(st.After(fork[0]))
 	gap := expect(t, f, "gap(a2-2)")[0]
-	expect(t, stream.Follow(s, parsed(t, gap.Position(), gap.Lineage())), "a3")
+	f = stream.Follow(s, parsed(t, gap.Position(), gap.Lineage()))
+	expect(t, f, "a3")
+	st.Save(t, s, 0, fork[0])
+	expect(t, f, "conflict(a2) +a2'?")
 }
 
 func TestAVersionWhoseFileHasGoneIsNotOwedToAReaderThatHadIt(t *testing.T) {

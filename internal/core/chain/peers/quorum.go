@@ -94,7 +94,7 @@ func (mem *Memory) ReadySubnets(has func(*Row) bool) int {
 }
 
 // subnets counts the peers of some rows that the node chose, up to several. Those of one subnet count once, since keys cost nothing.
-// But a network may have shrunk to one provider. So remembered peers at public addresses count by key, beside a bootstrap node or in the subnet of one.
+// But a network may have shrunk to one provider. So bootstrap nodes at public addresses count by key, as do remembered peers beside one or in its subnet.
 // A private peer does not count, since it is ready only by its sentries' word. It is known by its key, since its row outlasts its session.
 func (mem *Memory) subnets(has func(*Row) bool) int {
 	var subnets []session.Subnet
@@ -109,7 +109,8 @@ func (mem *Memory) subnets(has func(*Row) bool) int {
 			continue
 		}
 		origin := mem.node.Table.Origin(r.Peer)
-		known := r.Remembered && session.ScopeOf(origin) == session.Public && (besideBootstrap || mem.hasBootstrapNear(origin))
+		known := session.ScopeOf(origin) == session.Public && (r.Remembered && (besideBootstrap || mem.hasBootstrapNear(origin)) ||
+			mem.includesBootstrap(func(other *Row) bool { return other == r }))
 		// A private network may have only one subnet.
 		if subnet := session.AnySubnetOf(origin); !public || known || !slices.Contains(subnets, subnet) {
 			subnets = append(subnets, subnet)

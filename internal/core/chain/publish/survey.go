@@ -12,12 +12,15 @@ import (
 // Two trusted nodes confirm a block, and a quorum for a start need not include either. So a key that has signed on another disk
 // signs here only once all but one of the other listed nodes have answered: that includes one of any two.
 //
-// Invariant: an answer counts only when the node has a header as high as the number that it names. One liar then holds nobody.
+// Invariants: an answer counts only when the node has a header as high as the number that it names. One liar then holds nobody.
+// And answers admit a signature only while they are fresh, since the other disk may go on signing.
 
 // survey is the question to the listed nodes about a key's highest number.
 type survey struct {
-	// owed says that the key's latest header was not signed on this disk, and that no survey has ended since it came.
+	// owed says that the key's latest header was not signed on this disk, and that the operator has not waived the survey.
 	owed bool
+	// admitsUntil is how long the last round that had enough answers lets the key sign, or zero.
+	admitsUntil env.Time
 	// inquiry is the present round. Each begins without answers, so that no answer is older than AnswerWait.
 	inquiry *trust.Inquiry
 	since   env.Time // when it began
@@ -46,16 +49,22 @@ func (ks *Keys) surveyNeeds() int {
 	return ks.otherListed() - (trustedReceipts - 1)
 }
 
-// surveyed reports whether a key owes no survey. If it does, it has the listed nodes asked.
+// surveyed reports whether a key may sign without another survey. If not, it has the listed nodes asked.
 func (ks *Keys) surveyed(p *publisher) bool {
 	s, l := &p.survey, ks.logs.Of(p.Key)
 	switch {
 	case !s.owed:
+	case s.admitsUntil != 0 && !ks.signedElsewhere(p.Key):
+		s.end()
+	case ks.node.Now() < s.admitsUntil:
+		return true
 	case l == nil || l.Closed():
 		return false
 	case log.Count(s.tops, func(top uint64) bool { return top <= l.Top }) >= ks.surveyNeeds():
-		s.end()
+		s.suspend()
+		s.admitsUntil = ks.node.Now() + log.AnswerWait
 		ks.resume.Within(0)
+		return true
 	case s.inquiry == nil:
 		ks.beginSurvey(p, l)
 	}
@@ -66,7 +75,7 @@ func (ks *Keys) beginSurvey(p *publisher, l *log.Log) {
 	const depth = ident.MaxDepth - wire.PartBits
 	s, began := &p.survey, ks.node.Now()
 	query := &wire.Digest{Nonce: ks.node.Env.Rand.Uint32(), Range: ident.Subtree{Bits: uint64(l.Name) &^ (wire.Parts - 1), Depth: depth}, All: true}
-	s.tops, s.since = nil, began
+	s.tops, s.since, s.admitsUntil = nil, began, 0
 	s.inquiry = ks.node.Trust.Ask(trust.Question{
 		Kind: wire.WordHeads, Query: wire.Marshal(query),
 		Answer: func(w trust.Word) {

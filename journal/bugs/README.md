@@ -750,6 +750,10 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Strangers used up the budget from which a node answers its contacts](strangers-spend-answer-budget.md)
 - [Callers by TCP set a node's UDP address](tcp-callers-set-the-address.md)
 - [A burst of TCP calls took all descriptors](tcp-calls-take-all-descriptors.md)
+- [The uplink stayed at its first guess on TCP](tcp-uplink-stays-at-first-guess.md)
+- [Two sentries choked a validator on TCP](two-sentries-choke-a-validator-on-tcp.md)
+- [A producer on TCP overfills its uplink](producer-on-tcp-overfills-its-uplink.md) (open)
+- [A firewalled TCP port keeps a publish pending](firewalled-tcp-port.md) (open)
 - [A node on TCP got no block on a path of 1,400 bytes](tcp-on-a-narrow-path.md)
 - [Requests were refused when their origin had used up its handshakes](topics-use-up-the-handshakes.md)
 - [One key on two nodes behind different sentries gave no note](twin-behind-sentries.md)

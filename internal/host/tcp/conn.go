@@ -44,6 +44,7 @@ type conn struct {
 	named bool // see wire.Datagram
 
 	queue   queue
+	outflow outflow
 	greeted bool // the greeting has been written
 	writing bool // a goroutine empties the queue
 	removed bool

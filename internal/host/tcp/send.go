@@ -40,6 +40,8 @@ type waiting struct {
 type queue struct {
 	lanes [lanes][]waiting
 	bytes int
+	// blockBytes is the share of blockLane.
+	blockBytes int
 }
 
 func (q *queue) len() (n int) {
@@ -55,11 +57,14 @@ func (s *Socket) pop(q *queue, lane int) waiting {
 	if q.lanes[lane][0], q.lanes[lane] = (waiting{}), q.lanes[lane][1:]; len(q.lanes[lane]) == 0 {
 		q.lanes[lane] = nil
 	}
-	s.charge(q, -len(w.datagram)-queueOverhead)
+	s.charge(q, lane, -len(w.datagram)-queueOverhead)
 	return w
 }
 
-func (s *Socket) charge(q *queue, bytes int) {
+func (s *Socket) charge(q *queue, lane, bytes int) {
+	if lane == blockLane {
+		q.blockBytes += bytes
+	}
 	q.bytes += bytes
 	s.stats.QueuedBytes += bytes
 }
@@ -99,9 +104,9 @@ func (s *Socket) enqueue(batch []wire.Datagram) {
 			s.stats.NoConnection++
 			continue
 		}
-		lane := &c.queue.lanes[laneOf[d.Tag.Class]]
-		*lane = append(*lane, waiting{bytes.Clone(d.Bytes), now})
-		s.charge(&c.queue, len(d.Bytes)+queueOverhead)
+		lane := laneOf[d.Tag.Class]
+		c.queue.lanes[lane] = append(c.queue.lanes[lane], waiting{bytes.Clone(d.Bytes), now})
+		s.charge(&c.queue, lane, len(d.Bytes)+queueOverhead)
 		s.shed(&c.queue, maxQueued)
 		s.startWriting(c)
 	}
@@ -161,6 +166,7 @@ func (s *Socket) takeFrames(c *conn, frames []byte) []byte {
 			}
 		}
 	}
+	c.outflow.add(now, len(frames))
 	c.writing = len(frames) > 0
 	return frames
 }

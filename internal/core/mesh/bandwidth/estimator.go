@@ -53,8 +53,6 @@ func NoTraffic() Traffic {
 type Estimator struct {
 	// Tell is called when peers must learn of the rates at once, or their next push may cut the node off or leave out its votes.
 	Tell func()
-	// OnTCP reports whether the node depends on TCP.
-	OnTCP func() bool
 
 	env     *env.Env
 	table   peer.Table
@@ -82,6 +80,7 @@ type Estimator struct {
 	floodFilter floodFilter
 	echoes      echoes
 	series      series
+	carriers    carriers
 	// limitedUntil is when DownlinkLimits may next bring a train forward.
 	limitedUntil env.Time
 	trials       trials
@@ -121,7 +120,7 @@ func New(c Config) *Estimator {
 	e.up.sampler.period, e.down.sampler.period = upProbePeriod, downProbePeriod
 	e.up.majority, e.down.majority = upMajority, downMajority
 	e.up.cuts, e.down.cuts = "link_cuts", "link_down_cuts"
-	e.traffic, e.Tell, e.OnTCP = NoTraffic(), func() {}, func() bool { return false }
+	e.traffic, e.Tell = NoTraffic(), func() {}
 	e.recall(c.Remembered)
 	return e
 }
@@ -185,7 +184,7 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, wait
 // If they are several, no gap lies before or among them.
 func (e *Estimator) ReceivedRun(from *peer.Peer, carrier wire.Type, n, bytes int, waited time.Duration) {
 	if e.received += bytes; from.TCP {
-		if e.OnTCP() {
+		if e.measuredByTCP() {
 			e.receivedOverTCP(from)
 		}
 		return

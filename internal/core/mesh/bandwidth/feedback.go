@@ -62,8 +62,8 @@ type turn struct {
 // Left implements uplink.Feedback.
 func (e *Estimator) Left(t uplink.Turn) {
 	if t.To.TCP { // which paces itself, and whose gaps are datagrams that votes have overtaken
-		if t.Class == wire.Live && t.Bytes > smallDatagram && e.OnTCP() {
-			e.pushedOverTCP(t)
+		if t.Class != wire.Control && t.Bytes > smallDatagram && e.measuredByTCP() {
+			e.sentOverTCP(t)
 		}
 		return
 	}

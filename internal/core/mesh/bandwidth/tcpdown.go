@@ -36,7 +36,7 @@ type echoes struct {
 	most   float64 // the highest rate while those were held up
 }
 
-// receivedOverTCP is told of each datagram, on a node that depends on TCP.
+// receivedOverTCP is told of each datagram, on a node that is measuredByTCP.
 func (e *Estimator) receivedOverTCP(from *peer.Peer) {
 	s, now := &e.echoes, e.env.Now()
 	s.out = slices.DeleteFunc(s.out, func(o echo) bool { return now-o.at > echoLife })

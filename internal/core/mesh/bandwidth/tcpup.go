@@ -8,11 +8,12 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// TCP hides loss, and a train would measure a connection's window. So a node on TCP finds its uplink from the delay of the
-// blocks that it pushes. Small probes queue behind the data. If the later ones take longer, it has sent faster than the
+// TCP hides loss, and a train would measure a connection's window. So a node with only TCP to go by finds its uplink from the delay of the
+// data that it sends. Small probes queue behind the data. If the later ones take longer, it has sent faster than the
 // connections deliver, and by how much. Medians keep a retransmission or one slow peer from deciding.
 
 const (
@@ -32,7 +33,7 @@ const (
 	tcpShare = 0.95
 )
 
-// mark is a probe that has left behind block data.
+// mark is a probe that has left behind data.
 type mark struct {
 	to       *peer.Peer
 	id       uint16
@@ -50,8 +51,8 @@ type series struct {
 	wasCut   bool // outlasts the series
 }
 
-// pushedOverTCP takes a turn of pushed data, on a node that depends on TCP.
-func (e *Estimator) pushedOverTCP(t uplink.Turn) {
+// sentOverTCP takes a turn of data, on a node that is measuredByTCP.
+func (e *Estimator) sentOverTCP(t uplink.Turn) {
 	s := &e.series
 	full := len(s.marks) == seriesMarks
 	if full && t.At-s.marks[0].at > seriesLife || !full && t.At > s.busyTill+seriesIdle {
@@ -87,7 +88,7 @@ func (e *Estimator) onMarkAnswered(from *peer.Peer, id uint16) {
 	sent, slope := float64(b.offset-a.offset)/took, (delay-medianDelay(early, now)).Seconds()/took
 	rate, step := e.up.rate, stepAfter(s.wasCut)
 	switch {
-	case delay > longDelay && slope > overSlope:
+	case delay > longDelay && slope > overSlope && e.widespread(s.marks):
 		rate, s.wasCut = max(min(sent, rate)/(1+slope), rate/step), true
 	case delay < shortDelay && sent >= fullShare*rate: // else the rate was not what held the data back
 		rate *= step
@@ -95,6 +96,15 @@ func (e *Estimator) onMarkAnswered(from *peer.Peer, id uint16) {
 	e.up.rate = min(max(rate, minRate), tcpShare*e.up.limit, maxUnverified)
 	e.up.tested = e.up.rate
 	*s = series{wasCut: s.wasCut}
+}
+
+// widespread reports whether probes went to enough peers to speak for the link. One that fetches or streams alone may be the slow end.
+func (e *Estimator) widespread(marks []mark) bool {
+	peers := map[*peer.Peer]bool{}
+	for _, m := range marks {
+		peers[m.to] = true
+	}
+	return len(peers) >= min(len(e.table.Within(ident.Subtree{}))/2+1, leastWitnesses)
 }
 
 func stepAfter(cut bool) float64 {

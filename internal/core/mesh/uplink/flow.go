@@ -14,7 +14,7 @@ import (
 // have another peer for it.
 const longestFlowWait = 2 * time.Second
 
-// flows holds the runs whose peers have a rate of their own. They are out of the queues and of every backlog, so that a slow
+// flows holds the runs whose peers have a rate of their own, or a full connection. They are out of the queues and of every backlog, so that a slow
 // or lying peer holds up no other.
 type flows struct {
 	of    peer.Slot[flow]
@@ -25,6 +25,9 @@ type flows struct {
 type flow struct {
 	pacer env.Pacer  // of what was sent
 	held  [lanes]int // bytes
+	// room is the bytes that the peer's connection still takes. The host is asked again at roomUntil.
+	room      int
+	roomUntil env.Time
 }
 
 // FlowRate implements Sender.
@@ -57,6 +60,10 @@ func (s *Scheduler) chargeFlow(to *peer.Peer, bytes int) {
 // holdForFlow takes a run of block data whose peer's flow has no room yet, and reports whether it did.
 // Votes and streams have their own control for each peer, but that of votes is too coarse for a shallow path.
 func (s *Scheduler) holdForFlow(w *waiting) bool {
+	if s.lacksRoom(w) {
+		s.holdForRoom(w)
+		return true
+	}
 	f := s.flows.of.Find(w.To)
 	if f == nil || f.pacer.Due() <= s.Env.Now() || w.Class == wire.Control || w.Class == wire.Streams {
 		return false
@@ -64,15 +71,20 @@ func (s *Scheduler) holdForFlow(w *waiting) bool {
 	if _, shallow := s.shortTurn(w.To); w.Class == wire.Votes && !shallow {
 		return false
 	}
-	if Duration(f.held[w.lane()], s.FlowRate(w.To)) > longestFlowWait {
+	s.hold(w, f, f.pacer.Wait(s.Env.Now()), Duration(f.held[w.lane()], s.FlowRate(w.To)) > longestFlowWait)
+	return true
+}
+
+// hold keeps a run out of the queues for some time, or discards it if its flow is full.
+func (s *Scheduler) hold(w *waiting, f *flow, wait time.Duration, full bool) {
+	if full {
 		s.Env.Count("drop_uplink_flow_full")
 		w.left(false)
-		return true
+		return
 	}
 	f.held[w.lane()] += w.bytes
 	s.flows.held = append(s.flows.held, w)
-	s.flows.timer.Within(f.pacer.Wait(s.Env.Now()))
-	return true
+	s.flows.timer.Within(wait)
 }
 
 // releaseFlows puts back the runs whose flows have room.
@@ -80,6 +92,10 @@ func (s *Scheduler) releaseFlows() {
 	s.releaseHeld(func(w *waiting, f *flow) bool {
 		if wait := f.pacer.Wait(s.Env.Now()); wait > 0 {
 			s.flows.timer.Within(wait)
+			return false
+		}
+		if s.Env.Now() < w.roomBy && s.lacksRoom(w) {
+			s.flows.timer.Within(roomLife)
 			return false
 		}
 		return true

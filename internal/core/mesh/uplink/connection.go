@@ -1,0 +1,44 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// What the host has queued for a TCP connection can be neither withdrawn nor put in another order. So pushes and repairs wait
+// among the held runs until the connection has room. The other classes have windows of their own.
+
+const (
+	// roomLife is how long the host's answer is used. By then the host has been handed what was sent before it.
+	roomLife = 2 * time.Millisecond
+	// longestRoomWait is how long a run waits for room. It is then given back to its sender, like one that exceeds
+	// 1/roomShare of its lane's limit.
+	longestRoomWait, roomShare = 4 * time.Second, 4
+)
+
+func needsRoom(to *peer.Peer, class wire.Class) bool {
+	return to.TCP && (class == wire.Live || class == wire.Repair)
+}
+
+// lacksRoom reports whether a run has to wait for its peer's connection.
+func (s *Scheduler) lacksRoom(w *waiting) bool {
+	if !needsRoom(w.To, w.Class) || s.RoomFor == nil {
+		return false
+	}
+	f := s.flows.of.Of(w.To)
+	if now := s.Env.Now(); now >= f.roomUntil {
+		f.room, f.roomUntil = s.RoomFor(w.To.Addr), now+roomLife
+	}
+	return f.room <= 0
+}
+
+// holdForRoom takes a run that lacksRoom.
+func (s *Scheduler) holdForRoom(w *waiting) {
+	if w.roomBy == 0 {
+		w.roomBy = s.Env.Now() + longestRoomWait
+	}
+	f, l := s.flows.of.Of(w.To), w.lane()
+	s.hold(w, f, roomLife, s.Env.Now() >= w.roomBy || f.held[l] > policy[l].limit/roomShare)
+}

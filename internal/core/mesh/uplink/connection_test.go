@@ -1,0 +1,39 @@
+package uplink_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+func TestPushesWaitForRoomInTheirConnection(t *testing.T) {
+	l, room, ended := newLink(), 0, map[bool]int{}
+	l.up, l.to.TCP, l.RoomFor = 1e12, true, func(netip.AddrPort) int { return room }
+	for ref := range block.Ref(10) {
+		l.Queue(uplink.Run{To: l.to, Class: wire.Live, Block: ref + 1, Messages: []wire.Message{full}, Left: func(sent bool) { ended[sent]++ }})
+	}
+	check := func(when string, after time.Duration, sent, discarded int) {
+		t.Helper()
+		l.Env.SetClock(l.Env.Now()+after, time.Time{})
+		l.Env.FireTimers()
+		if l.Pump(); ended[true] != sent || ended[false] != discarded {
+			t.Errorf("%s, %d runs have left and %d are discarded", when, ended[true], ended[false])
+		}
+	}
+	l.Send(l.to, wire.Votes, full)
+	l.Send(new(peer.Peer), wire.Live, full)
+	if check("with no room", 0, 0, 0); len(l.out) != 2 {
+		t.Errorf("of a vote and a push by UDP, %d have left", len(l.out))
+	}
+	room = 3000
+	check("with room for three", time.Second, 3, 0)
+	room = 0
+	l.Withdraw(10)
+	check("after a withdrawal", time.Second, 3, 1)
+	check("after 4 s", 2*time.Second, 3, 7)
+}

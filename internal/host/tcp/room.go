@@ -1,0 +1,35 @@
+package tcp
+
+import (
+	"math"
+	"net/netip"
+	"time"
+)
+
+// Block data should wait for a connection no longer than about roomTime, so its room is what it has lately taken in that time.
+// leastRoom keeps one busy that has just begun, or whose node is slow to refill it.
+const roomTime, leastRoom = 100 * time.Millisecond, 64 << 10
+
+// outflow is the bytes that a connection has taken, faded over roomTime.
+type outflow struct {
+	bytes float64
+	at    time.Time
+}
+
+func (o *outflow) lately(now time.Time) float64 {
+	return o.bytes * math.Exp(-now.Sub(o.at).Seconds()/roomTime.Seconds())
+}
+
+func (o *outflow) add(now time.Time, bytes int) { o.bytes, o.at = o.lately(now)+float64(bytes), now }
+
+// RoomFor returns how many more bytes of pushes and repairs the connection with an address should be handed. It may be
+// negative. It may be called from any goroutine.
+func (s *Socket) RoomFor(addr netip.AddrPort) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.conns[addr]
+	if c == nil {
+		return leastRoom
+	}
+	return max(leastRoom, int(c.outflow.lately(time.Now()))) - c.queue.blockBytes
+}

@@ -1,0 +1,37 @@
+package larkcast_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+func TestTCPPortBehindAFirewallDelaysNoPublish(t *testing.T) {
+	knownbug.Expect(t, "saved by all, and pending")
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := autoNet(t, 4)
+		producer, office := net.Members[0], net.Members[3]
+		office.Config.Transport, office.Config.Bootstrap = larkcast.TransportTCP, []string{net.Members[1].Config.Listen}
+		// No call gets through, and the core believes that the port is open.
+		producer.Config.NoTCPListener = true
+		producer.NewCore = func(c core.Config) *core.Node {
+			c.RefusesTCP = false
+			return core.New(c)
+		}
+		net.StartAll()
+		time.Sleep(time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 35*time.Second)
+		defer cancel()
+		if _, err := producer.Publish(ctx, larkcast.NextSeq, []byte("block")); err != nil {
+			for _, m := range net.Members {
+				awaitStatus(t, m, "the block", func(s larkcast.Status) bool { return s.Disk.SavedBlocks > 0 })
+			}
+			t.Errorf("the block is saved by all, and pending: %v", err)
+		}
+	})
+}

@@ -21,3 +21,9 @@ A call that has been silent for a second since a handshake's datagram is made an
 ## Cost
 
 A peer that is paused, or drops Hellos for load, is called again at the third Hello of a dial. What waited for the old connection is dropped.
+
+## A slow path
+
+Another tester (a model) found that this fix ended each call just before its answer, where that takes over a second: a validator behind a proxy needed 41 to 77 s for its first peer, and not 3.7 s.
+A call that replaces a silent one now waits twice as long, up to 8 s, and an answer takes that back to 1 s. So after a long silence, a replaced machine can be found 8 s later.
+`TestACallOnASlowPathGetsItsAnswer` failed before.

@@ -21,3 +21,8 @@ Evicted connections were closed in the background, while the listener went on ac
 ## Cost
 
 None.
+
+## A test that hung
+
+The test of this bug hung in some runs. A connection that was evicted before its goroutine began was closed under the socket's lock, and virtual time stands still while another goroutine waits for that.
+No connection is closed under the lock any more.

@@ -21,8 +21,9 @@ const (
 	// dialLimit allows for two lost SYNs. After a failure, an address gets no call for redialPause.
 	dialLimit, redialPause = 4 * time.Second, time.Second / 2
 	// A call that has been silent for helloPatience since a handshake's datagram is made anew for the next. A proxy takes the
-	// bytes for a dead machine, and the kernel notices a lost flow only after stallLimit.
-	helloPatience = time.Second
+	// bytes for a dead machine, and the kernel notices a lost flow only after stallLimit. The path may be slow instead, so each
+	// such call waits twice as long as the one that it replaces, up to mostPatience.
+	helloPatience, mostPatience = time.Second, 8 * time.Second
 	// farewell is how long Close waits for the queues.
 	farewell = 100 * time.Millisecond
 )
@@ -41,7 +42,9 @@ type conn struct {
 	used  time.Time // when this node last sent in a session on it, or zero
 	// asked is when the first handshake's datagram since heard was handed to the open connection, or zero.
 	asked time.Time
-	named bool // see wire.Datagram
+	// patience is how long it may be silent after that.
+	patience time.Duration
+	named    bool // see wire.Datagram
 
 	queue   queue
 	outflow outflow
@@ -58,7 +61,7 @@ type conn struct {
 func (s *Socket) add(addr netip.AddrPort, kind poolKind, work func(context.Context, *conn)) *conn {
 	ctx, cancel := context.WithCancel(s.life)
 	now := time.Now()
-	c := &conn{addr: addr, subnet: session.AnySubnetOf(addr), cancel: cancel, began: now, heard: now}
+	c := &conn{addr: addr, subnet: session.AnySubnetOf(addr), cancel: cancel, began: now, heard: now, patience: helloPatience}
 	c.expiry = time.AfterFunc(proveWithin, func() { s.expire(c) })
 	s.conns[addr] = c
 	s.routines.Go(func() {
@@ -76,7 +79,7 @@ func (s *Socket) accept(link net.Conn) {
 	defer s.mu.Unlock()
 	source, known := link.RemoteAddr().(*net.TCPAddr)
 	if !known || s.life.Err() != nil {
-		link.Close()
+		s.closeLater(link)
 		return
 	}
 	addr := wire.TCPCaller(source.AddrPort())
@@ -111,7 +114,7 @@ func (s *Socket) connected(c *conn, link net.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c.link = link; c.removed {
-		link.Close()
+		s.closeLater(link)
 		return
 	}
 	s.startWriting(c)
@@ -119,7 +122,7 @@ func (s *Socket) connected(c *conn, link net.Conn) {
 
 // ignoresHellos reports whether this node's call has left a handshake unanswered for too long.
 func (c *conn) ignoresHellos(now time.Time) bool {
-	return c.pool == dialed && !c.asked.IsZero() && now.Sub(c.asked) >= helloPatience
+	return c.pool == dialed && !c.asked.IsZero() && now.Sub(c.asked) >= c.patience
 }
 
 // deadline returns when the connection is of no more use, unless something is sent or heard.
@@ -160,9 +163,12 @@ func (s *Socket) remove(c *conn) {
 	c.cancel()
 	s.taken.Broadcast()
 	if link := c.link; link != nil {
-		s.routines.Go(func() { link.Close() }) // which waits for the reader and the writer
+		s.closeLater(link)
 		if !c.used.IsZero() {
 			s.post(wire.Hangup(c.addr))
 		}
 	}
 }
+
+// closeLater keeps a Close, which waits for the reader and the writer, from holding the lock.
+func (s *Socket) closeLater(link net.Conn) { s.routines.Go(func() { link.Close() }) }

@@ -94,7 +94,7 @@ func (s *Socket) deliver(c *conn, b []byte) (rest []byte, wellFormed bool) {
 			return nil, true // the next read fails
 		}
 		s.post(wire.Datagram{Addr: c.addr, TCP: true, Size: size, Bytes: b[lengthSize:][:size]})
-		c.heard, c.asked = time.Now(), time.Time{}
+		c.heard, c.asked, c.patience = time.Now(), time.Time{}, helloPatience
 		c.mailed, b = c.mailed+size+mailOverhead, b[lengthSize+size:]
 	}
 	return b, true

@@ -86,12 +86,14 @@ func (s *Socket) enqueue(batch []wire.Datagram) {
 	for i := range batch {
 		d := &batch[i]
 		c, isData := s.conns[d.Addr], session.IsData(d.Bytes)
+		patience := helloPatience
 		if c != nil && !isData && c.ignoresHellos(now) {
 			s.remove(c)
-			c = nil
+			c, patience = nil, min(2*c.patience, mostPatience)
 		}
 		if c == nil && !wire.IsTCPCaller(d.Addr) && s.life.Err() == nil {
 			c = s.dial(d.Addr)
+			c.patience = patience
 		}
 		if c != nil && isData {
 			if c.used, c.named = now, c.named || d.Named; c.pool == strangers {

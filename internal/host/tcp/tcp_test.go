@@ -320,6 +320,24 @@ func TestACallThatAnswersNoHelloIsMadeAgain(t *testing.T) {
 	}
 }
 
+func TestACallOnASlowPathGetsItsAnswer(t *testing.T) {
+	run(t, roomy, func(t *testing.T, r *rig) {
+		r.answer = func(c net.Conn) {
+			go func() { _, _ = io.Copy(io.Discard, c) }() // until it is closed
+			time.Sleep(3 * time.Second)
+			_, _ = c.Write(append([]byte(greeting), frame([]byte{2})...)) // a failure shows in the mail
+		}
+		for range 40 {
+			r.Write([]wire.Datagram{{Addr: netip.MustParseAddrPort("198.51.100.1:7400"), TCP: true, Size: 1, Bytes: []byte{1}}})
+			time.Sleep(200 * time.Millisecond)
+		}
+		if got, _ := r.Read(); len(got) == 0 {
+			t.Errorf("no answer has come in %d calls", r.dialed.Load())
+		}
+		time.Sleep(3 * time.Second) // for the last far end
+	})
+}
+
 func TestAFullPortHasAPlaceForANamedPeer(t *testing.T) {
 	run(t, tcp.Limits{Strangers: 4, Callers: 2, Dialed: 1}, func(t *testing.T, r *rig) {
 		first, second, named := r.join(1, 1), r.join(2, 1), r.call(3, 1)

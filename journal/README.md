@@ -342,6 +342,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `majority-of-witnesses` | `920cbc4` | [quorums](quorums.md) |
 | `tcp-members-last`, `tcp-pace-by-claim` | `0cb8b05a` | [tcp](tcp.md) |
 | `tcp-cut-on-a-jam` | `5e1d5293` | [tcp](tcp.md) |
+| `tcp-series-variants` | the commit that adds it | [a producer on TCP](bugs/producer-on-tcp-overfills-its-uplink.md) |
 | `one-witness` | `efe9de0` | [removed-producers](removed-producers.md) |
 | `votes-probe-the-uplink` | `b29a8db` | [votes-loud-voter](votes-loud-voter.md) |
 | `near-carriers` | `a992b3a6` | [votes-limits](votes-limits.md) |

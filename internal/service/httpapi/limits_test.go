@@ -13,6 +13,7 @@ import (
 	"runtime/metrics"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larkcast/larkcast"
@@ -156,6 +157,7 @@ func TestSlowReadersTakeLittleMemoryAndGetTheWholeBlock(t *testing.T) {
 		m, begin := limited(t)
 		body := nodetest.Random(larkcast.MaxBlockSize)
 		id := m.MustPublish(body)
+		synctest.Wait() // a publish returns while its parity is still being computed
 		before := liveMiB()
 		var readers []*http.Response
 		for range 30 {

@@ -252,7 +252,7 @@ func (s *subscriber) takeConflict(e *stream.Event) {
 func (s *subscriber) takeGap(e *stream.Event) {
 	s.note("gap %d to %d", e.Seq, e.Last)
 	s.open = nil
-	holds := func(n *node) bool { return len(n.Store.Between(e.Producer, e.Seq, e.Last)) > 0 }
+	holds := func(n *node) bool { return len(s.suppliedBy(n, e)) > 0 }
 	switch {
 	case e.Last <= s.run.expired && s.home != nil && s.at != s.home:
 		s.at = s.home
@@ -269,11 +269,24 @@ func (s *subscriber) takeGap(e *stream.Event) {
 	}
 }
 
+// suppliedBy returns the blocks of a gap that a node could supply. A header without its body will do only if the reader's node
+// passes the block too: it rejects it, and does not sign for the key.
+func (s *subscriber) suppliedBy(n *node, gap *stream.Event) []*block.Header {
+	return slices.DeleteFunc(slices.Clone(n.Store.Between(gap.Producer, gap.Seq, gap.Last)), func(h *block.Header) bool {
+		return n.Store.Passed(h) && (!s.rejects(h) || s.at.index <= standbyNode)
+	})
+}
+
+// rejects reports whether the judge of the reader's node rejects a block.
+func (s *subscriber) rejects(h *block.Header) bool {
+	return s.run.sites[s.at.index].judges && h.Label == "bad"
+}
+
 // lacksOnlyLostSiblings reports whether each held number of a gap has a version that the reader lacks, and no node holds such a one.
 func (s *subscriber) lacksOnlyLostSiblings(gap *stream.Event) bool {
 	lacked := func(h *block.Header) bool { return !s.has(h) && !s.ignored[idOf(h)] }
 	for _, n := range s.run.nodes {
-		for _, held := range n.Store.Between(gap.Producer, gap.Seq, gap.Last) {
+		for _, held := range s.suppliedBy(n, gap) {
 			sibling := func(call *publishCall) bool { return call.Header.Seq == held.Seq && lacked(call.Header) }
 			if lacked(held) || !slices.ContainsFunc(s.run.accepted, sibling) {
 				return false
@@ -306,7 +319,7 @@ func (s *subscriber) checkBlock(e *stream.Event) {
 	if !byHeader && crypto.Sum(e.Body) != h.Hash || !r.bodies[h.Hash] {
 		s.fail("corrupt: %s", describe(h))
 	}
-	rejects := r.sites[s.at.index].judges && h.Label == "bad"
+	rejects := s.rejects(h)
 	signedHere := s.at.index <= standbyNode // perhaps, and then its application was not asked
 	if e.Kind == stream.Rejected && !rejects || e.Kind != stream.Rejected && rejects && !signedHere {
 		s.fail("wrong verdict: %s comes as %v", describe(h), e.Kind)

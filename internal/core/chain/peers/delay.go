@@ -41,8 +41,9 @@ func (d *delays) note(from *peer.Peer, asked, now env.Time) {
 		all = append(all, s.held)
 	}
 	median, _ := quorum.Median(all, len(all))
-	d.peaks = slices.DeleteFunc(d.peaks, func(p peak) bool { return p.held <= median || now-p.at > log.LateAfter })
-	d.peaks = append(d.peaks, peak{now, median})
+	shown := min(median, sample.held) // a prompt answer does not renew the wait of earlier ones
+	d.peaks = slices.DeleteFunc(d.peaks, func(p peak) bool { return p.held <= shown || now-p.at > log.LateAfter })
+	d.peaks = append(d.peaks, peak{now, shown})
 }
 
 // Delay returns the longest that most answers have waited on their way, within LateAfter of the latest.

@@ -22,16 +22,28 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
-// clock asks for the node's clock.
-func (g *gossiper) clock() time.Duration {
+// clockReading is what a node's clock read at some moment from asked to answered.
+type clockReading struct {
+	value           time.Duration
+	asked, answered time.Time
+}
+
+// readClock asks for the node's clock.
+func (g *gossiper) readClock() clockReading {
 	g.t.Helper()
 	nodetest.Until(g.t, "the node has greeted", func() bool { return len(g.answers) == 1 })
+	asked := time.Now()
 	g.write(blocksync.BlocksyncChannel, "", &blocksyncpb.StatusRequest{})
 	nodetest.Until(g.t, "the node answers", func() bool { return len(g.answers) == 2 })
 	<-g.answers
 	answer := <-g.answers
 	g.answers <- answer // in the greeting's place
-	return cometbft.ClockOf(g.t, answer)
+	return clockReading{cometbft.ClockOf(g.t, answer), asked, time.Now()}
+}
+
+func (g *gossiper) clock() time.Duration {
+	g.t.Helper()
+	return g.readClock().value
 }
 
 // expectLeft has a peer join, which must be told that "resent" left between two times. Only the way of its clock's reading may make that earlier.
@@ -82,23 +94,25 @@ func offerAroundAFailure(t *testing.T, whileStopped func(*testnet.Node)) {
 	c.await(0, 1, nil)
 	cut := c.plain(1)
 	peer := c.gossiper(cut)
-	before := peer.clock()
+	before := peer.readClock()
 	c.submit(0, failing+"=1")
 	nodetest.Until(t, "it is committed", func() bool { return len(c.committed(0)) > 0 })
 	c.await(0, 2, nil)
-	after, left := peer.clock(), time.Now()
+	after := peer.readClock()
 	if whileStopped != nil {
 		must(t, c.nodes.Stop())
 		whileStopped(c.nodes[0])
 		c.start(0)
 		c.await(0, 1, nil)
 		peer = c.gossiper(cut)
-		shift := peer.clock() - time.Since(left) - after
-		before, after = before+shift, after+shift
+		// The clock has begun anew. A slow answer must not move either time across the failure.
+		now := peer.readClock()
+		before.value = now.value - now.answered.Sub(before.asked)
+		after.value = now.value - now.asked.Sub(after.answered)
 	}
-	peer.send(cometbft.Stamp(0)+cometbft.Clock(before), failing+"=1")
+	peer.send(cometbft.Stamp(0)+cometbft.Clock(before.value), failing+"=1")
 	peer.send(cometbft.Stamp(0), "between=1")
-	peer.send(cometbft.Stamp(0)+cometbft.Clock(after), failing+"=1")
+	peer.send(cometbft.Stamp(0)+cometbft.Clock(after.value), failing+"=1")
 	peer.send(cometbft.Stamp(0), "last=1")
 	c.awaitValue(0, "last", "1")
 	if got := c.committed(0); !slices.Equal(got, []string{failing, "between", failing, "last"}) {

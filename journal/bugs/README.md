@@ -1001,4 +1001,4 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [21 of 7,500 fresh schedules fail, and are not traced (open)](untraced-fresh-schedules.md)
 - [The downlink's rate became NaN, and the node pulled nothing](a-rate-that-is-no-number.md)
 - [Prompt answers renewed the wait of slow ones](prompt-answers-renew-a-delay.md)
-- [Two tests failed without a fault of the node](two-tests-failed-without-a-fault.md)
+- [Three tests failed without a fault of the node](three-tests-failed-without-a-fault.md)

@@ -152,7 +152,12 @@ func TestASiteThatLosesUDPGoesOnOverTCP(t *testing.T) {
 				m.SendOnlyTo(neighbours...)
 				m.NoCalls.Store(true)
 			}
+			var others []string
 			for _, m := range outside {
+				others = append(others, m.Config.Listen)
+			}
+			for _, m := range outside {
+				m.SendOnlyTo(others...)
 				m.NoCalls.Store(true)
 			}
 			time.Sleep(c.outage)
@@ -160,9 +165,9 @@ func TestASiteThatLosesUDPGoesOnOverTCP(t *testing.T) {
 				m.NoCalls.Store(false)
 			}
 			id := outside[0].MustPublish([]byte("from outside"))
-			for i := range 30 { // which keeps them from taking themselves for cut off
-				_, _ = site[i%len(site)].Submit(t.Context(), larkcast.NextSeq, nodetest.Random(1000))
-				time.Sleep(time.Second)
+			for range 60 { // which keeps them from taking themselves for cut off
+				_, _ = site[0].Submit(t.Context(), larkcast.NextSeq, nodetest.Random(1000))
+				time.Sleep(time.Second / 2)
 			}
 			for _, m := range site {
 				if _, err := m.Fetch(id); err != nil {

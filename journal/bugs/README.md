@@ -5,6 +5,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Publishing, confirming and forks
 
+- [Partly open: the node of a first try answered its retry with `ambiguous`](first-try-is-not-noted.md)
 - [After a recovery from a checkpoint, a failover stopped the key](standby-stops-after-a-recovery.md)
 - [A full disk deleted the record of requests](full-disk-deletes-the-record-of-requests.md)
 - [A producer took its own expired blocks for another signer's](own-old-block-is-taken-for-a-twins.md)
@@ -169,6 +170,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A standby could not replace a block that the others refused](standby-replace-says-wrong-seq.md)
 - [A standby replaced a confirmed block below a rejected one](standby-replaces-confirmed-below-last.md)
 - [A standby confirmed a block that every judge rejects](standby-skips-its-judge.md)
+- [A restarted standby signed a confirmed number on old answers](standby-uses-old-answers.md)
 - [One taken sibling hid the gap of a deeper one](taken-sibling-hides-a-gap.md)
 - [A signer or judge that had been paused was not asked for a minute](thawed-signer-not-asked.md)
 - [A key guessed its predecessor when no peer answered in time](unanswered-poll-guesses.md)
@@ -323,6 +325,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Starts and readiness
 
+- [Partly open: one restart after a large scale-down hung](leavers-fill-the-memory.md)
 - [A node with a stale list said that it was catching up](stale-list-is-called-catching-up.md)
 - [A new node blamed an honest producer when a minority gave its backlog too low an age](backlog-with-too-low-an-age.md)
 - [A start waited for blocks that their announcers did not have](bare-header-holds-start.md)
@@ -699,6 +702,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A node behind NAT stayed in every `peers` file](homes-stay-in-peers-files.md)
 - [Two nodes behind NAT stayed without a session](homes-without-a-session.md)
 - [After clocks were set back, a validator behind a restarted sentry lost every vote](lap-unknown-behind-a-restarted-sentry.md)
+- [A site with most of the nodes lost UDP and tried no TCP](large-site-tries-no-tcp.md)
 - [The death of one of two sentries stopped all voting](last-sentry-stops-votes.md)
 - [A validator signed number 1 again, because its sentry did not list its key](listed-behind-sentry-signs-again.md)
 - [Two ways in which a lone node was called too late](lone-nodes-are-called-late.md)
@@ -897,6 +901,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A dead signer showed nowhere](dead-signer-shows-nowhere.md)
 - [The Kubernetes manifest confirmed nothing](manifest-confirms-nothing.md)
 - [After a pause of the node, a sound upload was called invalid](paused-node-calls-an-upload-invalid.md)
+- [The Rust producer made two blocks of one draft](rust-producer-repeats-an-ambiguous-try.md)
 - [Readers that had vanished kept their places](vanished-readers-keep-their-places.md)
 - [`publish --producer` with a key of zeros signed with the node's own](zero-producer-signs-with-the-nodes-key.md)
 - [Large answers took memory without a bound](answers-memory.md)

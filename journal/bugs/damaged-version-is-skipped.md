@@ -20,11 +20,17 @@ Positions go on seeing such a block. So it is owed as any sibling is, and a cons
 
 ## Cost
 
-The producer's later blocks wait for that search. A reader that accepts the gap does not get the block if it turns up later.
+The producer's later blocks wait for that search. A reader that has accepted the gap is not held or told again for damaged versions up to that number.
 
-## Two faults of the first fix
+## Faults of the first fix
 
 The lab's schedules failed with `false_gap`, 14 in 100, and the fix had been merged without them.
 
 - A block whose file a start found missing had no lineage in memory. So it seemed owed to readers that had had it, and again after each gap: `TestAVersionWhoseFileHasGoneIsNotOwedToAReaderThatHadIt`.
 - A block that was lost everywhere and then replaced ended streams with a gap, where the replacement is meant to let them go on. A replaced block that is still retained is now fetched as before, without holding a stream: `TestAReplacementGetsAStreamPastALostBlock`.
+
+A tester then found three more, on real nodes. Its scripts now pass.
+
+- The gap's position counted the block as had, so a reader that accepted it never got the block, even when its node had it again. The position now forgoes it, as it does an expired sibling, and such a block comes as `possible`: `TestADamagedVersionThatNobodyHasIsAGap`.
+- Any replacement at the number let a stream pass a damaged block, even a later replacement. Only one that ranks as high does now: `TestADamagedReplacementIsWaitedForBesideAnEarlierOne`.
+- The gap came after 2.5 s of silence, though every peer had the block. The search is now that for a hole: `TestVersionGap_SilenceIsNoAnswer`.

@@ -12,7 +12,7 @@ TCP was tried only by a deserted node, and they still heard each other. Lost add
 
 ## Fix
 
-While half of a node's dialable peers are silent or were lost in the last ten minutes, it dials up to three of them a second by both transports. Of the two sides of such a cut, one always has half. Calling every lost address by TCP would add SYNs to ordinary churn.
+While half of a node's dialable peers are silent or were lost in the last ten minutes, it dials up to three of them a second by both transports. Of the two sides of such a cut, one always has half, but [it may be the side that cannot call](large-site-tries-no-tcp.md). Calling every lost address by TCP would add SYNs to ordinary churn.
 
 ## Test
 

@@ -12,7 +12,9 @@ After a second `serve.Start`, `DELETE` said that the Go program had subscribed.
 
 ## Fix
 
-It closes them, as a failed start does, and the next server subscribes again.
+The next server takes them over: it closes them and subscribes again, with its own judges.
+
+The first fix closed them in `Server.Close`. A tester found that SIGTERM then took 20 s in place of 10, since the node waited for those posts before it waited for the others.
 
 ## Test
 
@@ -20,4 +22,4 @@ It closes them, as a failed start does, and the next server subscribes again.
 
 ## Cost
 
-Messages between two servers can be missed. A node that stops waits for its last posts before its last votes, and no longer beside them.
+Messages can be missed while a second server starts. A closed server that had topics stays in memory, with its node, until another server starts on that folder.

@@ -89,18 +89,19 @@ func TestANewNodeTellsAPublicNetworkByItsBootstrapList(t *testing.T) {
 
 // forgottenAmongLeavers leaves four nodes of one public subnet, and restarts one whose memory is full of nodes that have left.
 func forgottenAmongLeavers(t *testing.T, bootstrap int) {
-	w := idleWorld(t, 4, 1)
-	for i, n := range w.nodes {
+	w := idleWorld(t, 5, 1)
+	left, n := w.nodes[1:], w.nodes[4] // node 0 has no valid port
+	for i, n := range left {
 		n.ip = netip.AddrFrom4([4]byte{44, 1, 1, byte(1 + i)})
 	}
-	n := w.nodes[3]
-	for _, listed := range w.nodes[:bootstrap] {
+	for _, listed := range left[:bootstrap] {
 		n.bootstrap = append(n.bootstrap, chain.BootstrapAt(listed.address())...)
 	}
 	for _, other := range w.nodes {
 		other.start()
 	}
 	w.ready(w.nodes...)
+	w.nodes[0].kill()
 	var leavers []store.Peer
 	for i := range byte(64) {
 		leavers = append(leavers, store.Peer{Key: ident.Key{1, i}, Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{45, 1, i, 1}), 0)})
@@ -109,13 +110,14 @@ func forgottenAmongLeavers(t *testing.T, bootstrap int) {
 		t.Fatal(err)
 	}
 	if n.restart(nil); !w.clock.RunUntil(time.Minute, n.Ready) {
-		t.Errorf("beside three ready peers it says %q", n.Why())
+		t.Errorf("beside three ready peers, with %d bootstrap nodes, it says %q", bootstrap, n.Why())
 	}
 }
 
 func TestScaleDown_BootstrapNodesCountThoughLeaversFillTheMemory(t *testing.T) {
 	t.Parallel()
 	forgottenAmongLeavers(t, 3)
+	forgottenAmongLeavers(t, 2)
 }
 
 func TestScaleDown_OtherPeersCountThoughLeaversFillTheMemory(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -14,9 +15,14 @@ import (
 
 // forkedAndRotten returns a store with Alice's first three blocks and another block 2, in which one block's body has rotted.
 func forkedAndRotten(t *testing.T, victim store.Item) *store.Store {
+	return rotten(t, victim, alice[0], alice[1], alice[2], fork[0])
+}
+
+// rotten returns a store with some blocks, in which one block's body has rotted.
+func rotten(t *testing.T, victim store.Item, blocks ...store.Item) *store.Store {
 	disk := memfs.New()
 	s := st.Open(t, disk)
-	st.Save(t, s, 0, alice[0], alice[1], alice[2], fork[0])
+	st.Save(t, s, 0, blocks...)
 	files, err := disk.List()
 	st.Must(t, err)
 	for name := range files {
@@ -96,4 +102,20 @@ func TestAConsumerKeepsADamagedVersionThatItLacks(t *testing.T) {
 	expect(t, f, "")
 	s.Leases.SetVersionGone(st.After(fork[0]))
 	expect(t, f, "gap(a2-2)")
+}
+
+func TestADamagedReplacementIsWaitedForBesideAnEarlierOne(t *testing.T) {
+	replacement := func(name string, revision uint32) store.Item {
+		item := st.Extend(st.After(alice[0]), name, 1)[0]
+		item.Header.Version, item.Header.Replaces, item.Header.Revision = block.V3, true, revision
+		return item
+	}
+	earlier, later := replacement("earlier", 1), replacement("later", 2)
+	s := rotten(t, later, alice[0], earlier, later)
+	f := stream.Follow(s, reached(t, []store.Item{alice[0], earlier}))
+	for _, ok := f.Next(); ok; _, ok = f.Next() {
+	}
+	if wanted := s.Leases.WantedVersions(); len(wanted) != 1 {
+		t.Errorf("the stream waits for %v", wanted)
+	}
 }

@@ -102,7 +102,7 @@ func (mem *Memory) subnets(has func(*Row) bool) int {
 	besideBootstrap := public && mem.includesBootstrap(has)
 	var keys []ident.Key // a peer that has moved may have a row for each address
 	for _, r := range mem.heads.Rows() {
-		if len(subnets) == log.Several {
+		if len(keys) == log.Several {
 			break
 		}
 		if !r.Chosen || !has(r) || slices.Contains(keys, r.Peer.Key) || slices.Contains(mem.node.PrivatePeers, r.Peer.Key) {
@@ -112,12 +112,13 @@ func (mem *Memory) subnets(has func(*Row) bool) int {
 		known := session.ScopeOf(origin) == session.Public && (r.Remembered && (besideBootstrap || mem.hasBootstrapNear(origin)) ||
 			mem.includesBootstrap(func(other *Row) bool { return other == r }))
 		// A private network may have only one subnet.
-		if subnet := session.AnySubnetOf(origin); !public || known || !slices.Contains(subnets, subnet) {
-			subnets = append(subnets, subnet)
+		if subnet := session.AnySubnetOf(origin); !public || known {
 			keys = append(keys, r.Peer.Key)
+		} else if !slices.Contains(subnets, subnet) {
+			subnets, keys = append(subnets, subnet), append(keys, r.Peer.Key)
 		}
 	}
-	return len(subnets)
+	return len(keys)
 }
 
 // inPublicNetwork reports whether the node has met a peer at a public address, or most of its bootstrap addresses are public.

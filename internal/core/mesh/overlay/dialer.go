@@ -180,8 +180,10 @@ func (d *dialer) seekPeers() {
 		}
 		// A router that forwards a port may not let the node dial itself through it.
 		s.self = s.self || s.addr == d.reach.endpoint.configured
-		due := now >= s.pausedUntil && (alone || now >= s.next)
-		if c := d.contactAt(s); free > 0 && !s.self && !s.dialing && (c == nil || c.silent()) && due {
+		// A bootstrap node that falls silent is dialed at once, and so by TCP too: most peers may be on this side of a firewall.
+		c := d.contactAt(s)
+		due := now >= s.pausedUntil && (alone || now >= s.next || c != nil && s.answered >= s.tried)
+		if free > 0 && !s.self && !s.dialing && (c == nil || c.silent()) && due {
 			free--
 			d.dialSeed(s)
 		}

@@ -6,11 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
 	"github.com/larkcast/larkcast/internal/host/health"
 	"github.com/larkcast/larkcast/internal/host/topics"
 )
+
+func init() {
+	topics.Handover = func(node any) *atomic.Pointer[func() error] { return &node.(*Node).handover }
+}
 
 // MaxMessageSize is the most bytes in a message on a topic.
 const MaxMessageSize = topics.MaxMessage

@@ -14,7 +14,7 @@ After a second `serve.Start`, `DELETE` said that the Go program had subscribed.
 
 The next server takes them over: it closes them and subscribes again, with its own judges.
 
-The first fix closed them in `Server.Close`. A tester found that SIGTERM then took 20 s in place of 10, since the node waited for those posts before it waited for the others.
+The first fix closed them in `Server.Close`. A tester found that SIGTERM then took 20 s in place of 10, since the node waited for those posts before it waited for the others. The second kept them in a global table, and another tester found that it kept closed nodes in memory: `TestAReleasedSetDoesNotOutliveItsNode`.
 
 ## Test
 
@@ -22,4 +22,4 @@ The first fix closed them in `Server.Close`. A tester found that SIGTERM then to
 
 ## Cost
 
-Messages can be missed while a second server starts. A closed server that had topics stays in memory, with its node, until another server starts on that folder.
+Messages can be missed while a second server starts.

@@ -42,8 +42,8 @@ func Open(node *larkcast.Node, given []string, judges Judges) (*Set, error) {
 		node: node, judges: judges, given: given,
 		saved: map[string]bool{}, open: map[string]*larkcast.Topic{}, leaving: map[string]chan struct{}{},
 	}
-	if earlier, ok := released.LoadAndDelete(node.DataDir()); ok && earlier.(*Set).node == node {
-		_ = earlier.(*Set).Close() // its unsent posts are no reason not to start
+	if closeEarlier := topics.Handover(node).Swap(nil); closeEarlier != nil {
+		_ = (*closeEarlier)() // its unsent posts are no reason not to start
 	}
 	if err := s.restore(); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -51,17 +51,8 @@ func Open(node *larkcast.Node, given []string, judges Judges) (*Set, error) {
 	return s, nil
 }
 
-// released has the last Set that was released for each data folder.
-var released sync.Map
-
 // Release ends the use of a Set. The node goes on reading its topics, until the node is closed or the next Set takes them over.
-func (s *Set) Release() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.open) > 0 {
-		released.Store(s.node.DataDir(), s)
-	}
-}
+func (s *Set) Release() { topics.Handover(s.node).Store(new(s.Close)) }
 
 func (s *Set) restore() error {
 	for _, name := range s.given {

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
+	"weak"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/topics"
@@ -52,4 +54,20 @@ func TestAcceptedTopicsLeaveRoomForTheGivenOnes(t *testing.T) {
 		_, err = subscriptions.Open(m.Start().Node, given, nil)
 		must(t, err)
 	})
+}
+
+func TestAReleasedSetDoesNotOutliveItsNode(t *testing.T) {
+	var set weak.Pointer[subscriptions.Set]
+	nodetest.Virtual(t, func(t *testing.T) {
+		s, err := subscriptions.Open(nodetest.Running(t, 1)[0].Node, []string{"txs"}, nil)
+		must(t, err)
+		s.Release()
+		set = weak.Make(s)
+	})
+	for range 10 { // pools and finalizers each take a cycle
+		runtime.GC()
+	}
+	if set.Value() != nil {
+		t.Error("the set is still in memory")
+	}
 }

@@ -321,6 +321,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `catch-up-under-a-guard` | `cdfad283` | [catch-up-trips-a-known-guard](bugs/catch-up-trips-a-known-guard.md) |
 | `brief-pause-covers-one-start`, `top-ups-of-an-only-relay` | `db7425c5` | [fresh-schedules](fresh-schedules.md) |
 | `refute-a-jam` | `5b9430a5` | [jitter-and-a-partition-look-like-a-jam](bugs/jitter-and-a-partition-look-like-a-jam.md) |
+| `carried-search-stays-narrow` | `e3e5f027` | [skipped-block-sought-without-pause](bugs/skipped-block-sought-without-pause.md) |
 | `await-the-seal` | `d704a913` | [joiner-takes-blocks-before-the-seal](bugs/joiner-takes-blocks-before-the-seal.md) |
 | `cometbft-txrate` | `5ff9c6ab` | [cometbft-stamps](cometbft-stamps.md#winning-it-back) |
 | `former-contacts/` | `01a2860d` | [ready-on-one-side-of-a-partition](bugs/ready-on-one-side-of-a-partition.md#the-earliest-nodes) |

@@ -438,6 +438,8 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A withdrawn seal opened a key that was no producer](withdrawn-seal-opens-a-key.md)
 - [A node that missed a key's return kept its seal](missed-return-keeps-a-seal.md)
 - [A seal that no list had overruled the end that all named](kept-seal-overrules-a-named-end.md)
+- [A confirmed block stayed rejected under another label](other-label-stays-unseen.md)
+- [A skipped block was sought every ten seconds](skipped-block-sought-without-pause.md)
 - [Under a seal with no end, a new node took a thief's blocks](bare-seal-takes-trusted-heads.md)
 - [A sealed key's corrected block stayed rejected](sealed-correction-stays-rejected.md)
 - [A validator never heard of a removed key's expired blocks](base-without-a-witness.md)

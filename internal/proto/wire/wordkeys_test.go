@@ -30,6 +30,10 @@ func TestTheLargestStateOfAKeyFitsOnePayloadAndNoLargerIsRead(t *testing.T) {
 	if wire.Unmarshal(payload[:len(payload)-revision-listed], &got) != nil || got.Listed != word.Agreed || got.Revision != 0 {
 		t.Errorf("an answer of dfdd41a6 gives the sum %d and the revision %d", got.Listed, got.Revision)
 	}
+	word.Reused = math.MaxUint32
+	if payload = wire.Marshal(&word); wire.Unmarshal(payload, &got) != nil || !reflect.DeepEqual(got, word) || len(payload) > 1000 {
+		t.Errorf("with a sum of reused numbers, %d bytes give %+v", len(payload), got)
+	}
 	word.Keys[0].Ends = append(word.Keys[0].Ends, end)
 	if wire.Unmarshal(wire.Marshal(&word), new(wire.KeysWord)) == nil {
 		t.Error("one end more is read")

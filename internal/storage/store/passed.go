@@ -5,7 +5,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -52,7 +51,7 @@ func (s *Store) PassedBetween(producer ident.Key, first, last uint64, most int) 
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	h := s.index.of(producer)
-	for _, e := range h.passed[h.searchPassed(first):] {
+	for _, e := range h.passed[h.passed.search(first):] {
 		if e.Header.Seq > last || len(headers) == most {
 			break
 		}
@@ -79,7 +78,7 @@ func (s *Store) LastPassedBelow(producer ident.Key, seq uint64) uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	h := s.index.of(producer)
-	if at := h.searchPassed(seq); at > 0 {
+	if at := h.passed.search(seq); at > 0 {
 		return h.passed[at-1].Header.Seq
 	}
 	return 0
@@ -90,7 +89,7 @@ func (s *Store) FirstWithoutBody(producer ident.Key, first uint64) uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	h := s.index.of(producer)
-	for _, e := range h.passed[h.searchPassed(first):] {
+	for _, e := range h.passed[h.passed.search(first):] {
 		if !slices.ContainsFunc(h.versions(e.Header.Seq), func(other *entry) bool { return !other.Passed }) {
 			return e.Header.Seq
 		}
@@ -106,37 +105,10 @@ func (s *Store) Released(producer ident.Key) uint64 {
 }
 
 // ProducersWithPassed returns those of which a passed block is held.
-func (s *Store) ProducersWithPassed() (producers []ident.Key) {
+func (s *Store) ProducersWithPassed() []ident.Key {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, h := range s.index.withPassed {
-		producers = append(producers, h.beforeBase.Producer)
-	}
-	return producers
-}
-
-func (h *history) searchPassed(seq uint64) int {
-	return sort.Search(len(h.passed), func(i int) bool { return h.passed[i].Header.Seq >= seq })
-}
-
-func (x *index) listPassed(h *history, e *entry) {
-	if !e.Passed {
-		return
-	}
-	if len(h.passed) == 0 {
-		x.withPassed = append(x.withPassed, h)
-	}
-	h.passed = slices.Insert(h.passed, h.searchPassed(e.Header.Seq+1), e)
-}
-
-func (x *index) unlistPassed(h *history, e *entry) {
-	if !e.Passed {
-		return
-	}
-	from := h.searchPassed(e.Header.Seq)
-	if h.passed = deleteAt(h.passed, from+slices.Index(h.passed[from:], e)); len(h.passed) == 0 {
-		x.withPassed = slices.DeleteFunc(x.withPassed, func(other *history) bool { return other == h })
-	}
+	return producersOf(s.index.withPassed)
 }
 
 // admitBody is admit for the body of a passed block. To lack room for it is no fault of the store's. The caller holds mu.

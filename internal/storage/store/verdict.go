@@ -1,6 +1,11 @@
 package store
 
-import "github.com/larkcast/larkcast/internal/proto/block"
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
 
 // Each record says whether the application rejected its block.
 //
@@ -30,3 +35,29 @@ func (s *Store) Rejected(h *block.Header) bool {
 
 // Judged reports whether the store has a verdict on a block: it is held, or was until it was found damaged.
 func (s *Store) Judged(h *block.Header) bool { return s.recordOf(h) != nil }
+
+// ProducersWithRejected returns those of which a rejected block is held.
+func (s *Store) ProducersWithRejected() []ident.Key {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return producersOf(s.index.withRejected)
+}
+
+// OnlyRejected looks at so many rejected blocks from a number on, and returns the numbers of those whose bytes no accepted version has.
+// next is where to go on, or zero after the last.
+func (s *Store) OnlyRejected(producer ident.Key, first uint64, most int) (numbers []uint64, next uint64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	h := s.index.of(producer)
+	rest := h.rejected[h.rejected.search(first):]
+	if len(rest) > most {
+		rest, next = rest[:most], rest[most-1].Header.Seq+1
+	}
+	for _, e := range rest {
+		corrects := func(other *entry) bool { return !other.Rejected && other.Header.Hash == e.Header.Hash }
+		if !slices.ContainsFunc(h.versions(e.Header.Seq), corrects) {
+			numbers = append(numbers, e.Header.Seq)
+		}
+	}
+	return slices.Compact(numbers), next
+}

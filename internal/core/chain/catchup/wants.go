@@ -60,6 +60,7 @@ type backlog struct {
 	judged           [2]env.Time     // when it last rejected the next block, and the one that a stream needs below the base
 	survey           survey
 	search           bodySearch
+	labelsFrom       uint64   // where SeekOtherLabels goes on
 	undelivered      int      // failures to deliver since a block last arrived
 	old              uint64   // the highest number that was overdue when it was listed
 	earlier          uint64   // the highest number of a header that may be from before this run

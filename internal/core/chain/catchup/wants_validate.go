@@ -27,6 +27,10 @@ type validation struct {
 	rejected rejections
 	shared   latestRejections
 	timer    *env.Timer
+
+	// SeekOtherLabels last ran at labelsSought, and gives the producers turns.
+	labelsSought env.Time
+	labelsTurn   int
 }
 
 // validate asks the application about a genuine header that a peer has sent, whoever holds its key. A block that is

@@ -17,9 +17,11 @@ import (
 type skip struct {
 	store.Skip
 	name wire.Producer
-	// sought is when the node last began to seek some of them, and soughtFrom the first of those.
+	// sought is when the node last began to seek some of them, and soughtFrom the first of those. It seeks that one again only a pause later, by
+	// probeBackoff, since a head may show a number that the peer has only in a version which the node does not take.
 	sought     env.Time
 	soughtFrom uint64
+	pause      time.Duration
 	probe      probe
 }
 
@@ -142,9 +144,12 @@ func (ls *Set) Reclaim(l *Log, h wire.Head) {
 	case first > s.Last:
 	case lacking > s.Last:
 		s.Last = first - 1 // once they are pruned, they must not be fetched again
-	case lacking == s.soughtFrom && now-s.sought < GoneAfter:
+	case lacking == s.soughtFrom && now-s.sought < s.pause:
 	case lacking <= h.Through && ls.node.Store.Leases.FetchedOnRequest(l.Key, lacking):
-		s.sought, s.soughtFrom = now, lacking
+		if lacking != s.soughtFrom {
+			s.pause = 0
+		}
+		s.sought, s.soughtFrom, s.pause = now, lacking, max(GoneAfter, probeBackoff.Next(s.pause))
 		ls.node.Store.Leases.Want(ls.node.Store.Leases.NewAsker(), l.Key, lacking)
 	}
 }

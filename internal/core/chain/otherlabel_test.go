@@ -1,0 +1,48 @@
+package chain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+// The key signs the same bytes on two disks, so no node holds both headers, and all heads agree.
+func TestOtherLabelOfARejectedBlockIsFound(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ sealed, bodyKept bool }{"passed": {}, "with its body": {bodyKept: true}, "under a seal": {sealed: true}} {
+		t.Run(name, func(t *testing.T) {
+			w, producer := rejectingWorld(t, 8)
+			n, first, second := w.nodes[7], w.body(100), w.body(100)
+			if w.isolate(0); c.bodyKept { // the producer's request for a receipt has it fetched
+				w.isolate(0, n.index)
+			}
+			bad := producer.submit(chain.Request{Body: first, Label: "bad"}).Header
+			next := producer.submit(chain.Request{Body: second}).Header
+			w.run(20 * time.Second)
+			producer.kill()
+			w.isolate(n.index)
+			n.push(bad, first)
+			n.push(next, second)
+			if w.run(time.Second); !n.Store.Rejected(bad) || n.Store.HasBody(bad) != c.bodyKept {
+				t.Fatalf("the node holds %v, and the rejected body: %v", n.Store.Ranges(producer.key), n.Store.HasBody(bad))
+			}
+			producer.restart(memfs.New())
+			w.ready(producer)
+			good := w.confirm(producer.submit(chain.Request{Body: first}))
+			if end := w.confirm(producer.submit(chain.Request{Body: second})); c.sealed {
+				w.setNetwork(w.nodes, sealingAt(end))
+			}
+			f := stream.Follow(n.Store, nil)
+			events(f)
+			w.isolate()
+			w.redial()
+			w.until(time.Minute, "the reader gets the confirmed block", func() bool {
+				return slices.ContainsFunc(events(f), func(e stream.Event) bool { return e.Kind == stream.Sibling && e.Header.SameBlock(good) })
+			})
+		})
+	}
+}

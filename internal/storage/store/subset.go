@@ -1,0 +1,56 @@
+package store
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+// subset is some of a history's entries, by sequence number.
+type subset []*entry
+
+func (s subset) search(seq uint64) int {
+	return sort.Search(len(s), func(i int) bool { return s[i].Header.Seq >= seq })
+}
+
+// add enters one of h's entries. nonEmpty is the histories whose subset of this kind has any.
+func (s *subset) add(e *entry, h *history, nonEmpty *[]*history) {
+	if len(*s) == 0 {
+		*nonEmpty = append(*nonEmpty, h)
+	}
+	*s = slices.Insert(*s, s.search(e.Header.Seq+1), e)
+}
+
+// remove undoes add.
+func (s *subset) remove(e *entry, h *history, nonEmpty *[]*history) {
+	from := s.search(e.Header.Seq)
+	if *s = deleteAt(*s, from+slices.Index((*s)[from:], e)); len(*s) == 0 {
+		*nonEmpty = slices.DeleteFunc(*nonEmpty, func(other *history) bool { return other == h })
+	}
+}
+
+func (x *index) enterSubsets(h *history, e *entry) {
+	if e.Passed {
+		h.passed.add(e, h, &x.withPassed)
+	}
+	if e.Rejected {
+		h.rejected.add(e, h, &x.withRejected)
+	}
+}
+
+func (x *index) leaveSubsets(h *history, e *entry) {
+	if e.Passed {
+		h.passed.remove(e, h, &x.withPassed)
+	}
+	if e.Rejected {
+		h.rejected.remove(e, h, &x.withRejected)
+	}
+}
+
+func producersOf(histories []*history) (producers []ident.Key) {
+	for _, h := range histories {
+		producers = append(producers, h.beforeBase.Producer)
+	}
+	return producers
+}

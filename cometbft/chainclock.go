@@ -66,6 +66,16 @@ func (c *chainClock) take(commit *types.Commit) (late bool) {
 	return time.Since(c.last.signed) > statusPause
 }
 
+// resume sets the clock by the commit that a start finds stored. The chain may have been idle since the node had that.
+func (c *chainClock) resume(commit *types.Commit, past timeline) {
+	c.take(commit)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := slices.IndexFunc(past, func(m milestone) bool { return c.last.commit != nil && m.height >= commit.Height }); i >= 0 {
+		c.last.came = clockStart.Add(past[i].clock)
+	}
+}
+
 // now returns the validators' time, or zero before the first commit.
 func (c *chainClock) now() time.Time {
 	c.mu.Lock()

@@ -104,3 +104,13 @@ const (
 	PostField                                 = postField
 	PositionsFile                             = positionsFile
 )
+
+// HeightOnRecord returns the highest height that a restart would find in the timeline.
+func HeightOnRecord(t *testing.T, n *Node) int64 {
+	past, err := (&heights{db: n.heights.db}).load()
+	nodetest.Must(t, err)
+	return past.top()
+}
+
+// ChainTime returns the validators' time, as a node has it.
+func ChainTime(n *Node) time.Time { return n.clock.now() }

@@ -222,3 +222,19 @@ func TestAResendOutlastsTheLateBlockInWhichItFailed(t *testing.T) {
 		})
 	}
 }
+
+// Records that are older are what an idle chain has.
+func TestARestartOnAnIdleChainMakesNoOldBlockRecent(t *testing.T) {
+	e := embed(t, 1, 2)
+	e.config.Comet.Consensus.CreateEmptyBlocks = false
+	node := e.run()
+	nodetest.Until(t, "the first block is on record", func() bool { return cometbft.HeightOnRecord(t, node) > 0 })
+	must(t, node.Close())
+	db, err := dbm.NewDB("larkcast_heights", dbm.BackendType(e.config.Comet.DBBackend), e.config.Comet.DBDir())
+	must(t, err)
+	cometbft.AgeHeights(t, db, time.Hour)
+	must(t, db.Close())
+	if idle := time.Until(cometbft.ChainTime(e.run())); idle < 30*time.Minute {
+		t.Errorf("it takes the chain to have been idle for %v of an hour", idle)
+	}
+}

@@ -952,6 +952,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A limit on gossip stranded large transactions](gossip-limit-strands-large-transactions.md)
 - [One failed unlock stopped a guard for good](guard-hangs-after-failed-unlock.md)
 - [A chain stayed halted after a partition](halted-after-a-partition.md)
+- [After a restart on an idle chain, a post was dropped as a repeat](idle-chain-drops-a-post.md)
 - [One refused run of datagrams decided for all peers, or for none](joined-sends.md)
 - [Two nodes that lag withhold what they took in a cut](lagging-peer-counts-as-a-carrier.md)
 - [A proposal over 16 MiB spread only by catch-up](large-proposal-spreads-only-by-catch-up.md)

@@ -21,3 +21,7 @@ The listener ends a connection that has been retransmitting for 45 s with no ack
 ## Cost
 
 One system call for each TCP connection every 15 s. Other systems than Linux are as before.
+
+## A reader with a full window
+
+A tester found that the first fix missed a client that had stopped reading before it vanished: the kernel then sends probes, and retransmits nothing. Two unanswered probes now count too. They can be two minutes apart, so that case still takes longer than 45 s. The test has such a case, which failed before.

@@ -256,6 +256,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [seeds-that-moved](seeds-that-moved.md) | a newcomer that hid a lag, and the fixed seeds that the last changes of timing moved |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | what the seventh release's fixes cost on real nodes |
 | [marginal-schedules](marginal-schedules.md) | the causes of late blocks and starts in random schedules: five fixed, and the common ones that are left |
+| [changed-checks](changed-checks.md) | what second readers found in the tests and checkers that changed after `dfdd41a6` |
 | [audit](audit.md) | what a check from outside found |
 | [versions](versions.md) | three versions in turn on one machine, and the head start on real processes |
 | [final-against-the-release](final-against-the-release.md) | the final code beside the release, the first version and gossipsub |

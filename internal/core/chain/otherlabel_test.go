@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -44,5 +46,23 @@ func TestOtherLabelOfARejectedBlockIsFound(t *testing.T) {
 				return slices.ContainsFunc(events(f), func(e stream.Event) bool { return e.Kind == stream.Sibling && e.Header.SameBlock(good) })
 			})
 		})
+	}
+}
+
+func TestAThiefCannotRelabelARejectedBlockAfterTheSeal(t *testing.T) {
+	knownbug.Expect(t, "takes the thief's label")
+	w, stolen := rejectingWorld(t, 8)
+	body := w.body(100)
+	stolen.submit(chain.Request{Body: body, Label: "bad"})
+	end := stolen.publish(100)
+	w.run(10 * time.Second)
+	w.setNetwork(w.nodes[1:], sealingAt(end))
+	w.run(10 * time.Second)
+	stolen.submit(chain.Request{Seq: 1, Body: body, Label: "thief", Replace: true})
+	w.run(time.Minute)
+	for _, n := range w.nodes[1:] {
+		if slices.ContainsFunc(n.Store.Headers(stolen.key, 1), func(h *block.Header) bool { return h.Label == "thief" }) {
+			t.Fatalf("node %d takes the thief's label", n.index)
+		}
 	}
 }

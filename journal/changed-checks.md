@@ -1,0 +1,31 @@
+# Checks that changed after `dfdd41a6`
+
+Testers (models) that wrote none of them read each changed test and checker. No test function was deleted, and no check of safety changed. Most changes are renames, or are stricter.
+This page has the rest.
+
+## Looser, and still to be tightened
+
+| check | what it now lets pass | what to do |
+| --- | --- | --- |
+| Readiness in the lab | Its times are exact now, but `check/readiness.go` still grants the 3 s that made up for polling. | Drop `StatusLag` there. Keep it where the lab's application acts on a poll. |
+| The same | A node dates its own standstill, by `LastSuspend`, so it excuses a stall that no plan ordered. The API's `ready` no longer enters the record. | Excuse only the plan's pauses. |
+| "Never quiet" in the [theft schedules](theft-schedules.md) | It leaves out searches, so one that never ends is invisible. It passes at the first quiet window. | Count searches too, some minutes after all readers have closed. |
+| "Never delivered" there | Its deadline begins again at any reader's gap. | Keep one for each reader. |
+| The same schedules | They go by lineage, so a thief's header for a true body passes. They retry a false gap in silence. | Compare headers, and fail on such a gap. |
+| Votes with `-regroups` | A loss in a group that its reader drops later is never checked. Time in which the node is down counts as a pause. | Owe a vote if its group was read for 20 s after it. |
+| The model of random trees | Its peers always supply a damaged version, so it never meets that gap. Two later finds were there. | Let some searches fail. |
+| `TestNoNodeBecomesReadyAmongTheFirst50Of101` | It keeps its run by header version 2. With version 3 the timing moves, and it meets the known issue of a side with over 45%. | Fix that issue. |
+| Blocks below a checkpoint | No test fails if `noteLostParents` strands them before a search has ended. | Add one. |
+
+## Changed with the rule
+
+- With `confirmations = 0`, the audit and the lab take one ready peer for a quorum, as the product does.
+- Under a seal that names no end, a joiner must now lack the true blocks, say so, and get them once an end is named. The case "an end, then a bare seal" was dropped with that change. It hid a bug, and is back in `TestSealsWrongEndCanBeReplaced`.
+- A loss of votes without a count is shown as 1.
+- An origin's ninth link to a topic is taken while places are free.
+- Two tests publish their 20 to 30 MB in parts, since a burst is now held back. Their assertions are the same.
+- H6's test of a fork below a checkpoint has peers that answer its search.
+
+## One acceptance script
+
+`checkpoint-past-a-seal` ends in its set-up, which allows 0.2 s for another key's blocks. They now take 0.4 to 0.8 s. A copy that waits up to 10 s there has the same verdict: right now, and wrong on `dfdd41a6`.

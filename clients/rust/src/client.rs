@@ -145,7 +145,12 @@ impl Client {
     }
 
     /// Is `send`, and sets `unsent` if no connection was made.
-    pub(crate) async fn send_noting(&self, request: RequestBuilder, wait: Duration, unsent: &mut bool) -> Result<Response> {
+    pub(crate) async fn send_noting(
+        &self,
+        request: RequestBuilder,
+        wait: Duration,
+        unsent: &mut bool,
+    ) -> Result<Response> {
         let sent = async { request.send().await.inspect_err(|failure| *unsent = failure.is_connect()) };
         let answer = self.within(wait.saturating_add(SILENCE), sent).await?;
         let status = answer.status();

@@ -31,3 +31,13 @@ A reader that is over an hour behind gets a gap for a parent that never left its
 With no archive, the script's gap still names only 8 to 12. No header that is left anywhere shows the fork then, which is a known issue (`TestVersionGap_AReturnedPrimaryIsToldOfAForkThatNobodyKeeps`).
 The primary would hold the same if its blocks had spread and only their receipts were lost. Left to try: have nodes keep a record of an expired replacement whose original they never saw. That covers a shared guard only.
 A stream that resumes after the child was pruned no longer knows the parent's hash. Its reader has had the `conflict`.
+
+## A false gap that the fix caused
+
+**Found by** another tester (a model), on real nodes. Block 5 rotted before it left its producer and was replaced, while the pending 6 named the original. A consumer acknowledged the replacement, and resumed 100 minutes later. It got a `gap` for 5, though it had every block that any other node ever had.
+
+The stream looked for a replacement only among held headers, and the acknowledgement had let the node prune it. A replacement that no block names leaves a record, so the stream now reads the records too. If one has the parent's own header, a node saved that block, and the gap stays.
+
+`TestLostParent_WhoseReplacementWasPrunedIsNoGap` failed before. `TestLostParent_ThatWasSavedBesideAPrunedReplacementIsAGap` guards the other side. No format changes. The cost is that a pruned replacement, like a held one, hides the loss of a parent that only other nodes saw. The reader still gets the `conflict`.
+
+By the code, a pruned replacement can still go unseen, and the false gap remain, if it has no record: another block names it, or 16 later records have merged it into a range. That was not tried.

@@ -164,10 +164,28 @@ func (f *Follower) noteExpiredParent(l *lane, child *block.Header) {
 	if p == l.Position || !onBranch || f.store.FindHeader(p.Producer, p.Seq, p.Hash) != nil {
 		return
 	}
-	if f.store.Leases.Overdue(p.Producer, p.Seq) && f.store.Replacement(p.Producer, p.Seq) == nil && l.AvoidedParent(child) {
+	if f.store.Leases.Overdue(p.Producer, p.Seq) && l.AvoidedParent(child) && !f.replaced(p) {
 		l.NoteLacking(p)
 		l.expired.owe(p)
 	}
+}
+
+// replaced reports whether a missing block's number has a replacement. Once that is pruned its record counts,
+// unless a record has the missing block's header too, which shows that a node saved it.
+func (f *Follower) replaced(p store.Position) (found bool) {
+	if f.store.Replacement(p.Producer, p.Seq) != nil {
+		return true
+	}
+	ends, _ := f.store.EndsToTell(p.Producer) // the lane's copy may be from before the pruning
+	for _, e := range ends {
+		for _, h := range [...]*block.Header{e.Header, e.Rival} {
+			if h.Seq == p.Seq && h.Hash == p.Hash {
+				return false
+			}
+			found = found || h.Seq == p.Seq && h.Replaces
+		}
+	}
+	return found
 }
 
 // isOwed also judges a record that may yet be attested, so that the mark remembers what its anchors prove now.

@@ -57,3 +57,28 @@ func TestLostParent_ThatWasReplacedIsNoGap(t *testing.T) {
 	s.Leases.SetVersionGone(st.After(other[6]))
 	expect(t, f, "")
 }
+
+func TestLostParent_WhoseReplacementWasPrunedIsNoGap(t *testing.T) {
+	own, other := signed(7, func(item *store.Item) { item.Header.Replaces = item.Header.Seq == 7 }), signed(8, otherBytes(7, 8))
+	s := storeWith(t, own...)
+	st.Save(t, s, st.Retention/2, other[7])
+	st.Must(t, s.Prune(st.Retention))
+	if s.Replacement(own[6].Header.Producer, 7) != nil {
+		t.Fatal("the replacement is still held")
+	}
+	f := stream.Follow(s, reached(t, own))
+	expect(t, f, "conflict(a7) a8'")
+	s.Leases.SetVersionGone(st.After(other[6]))
+	expect(t, f, "")
+}
+
+func TestLostParent_ThatWasSavedBesideAPrunedReplacementIsAGap(t *testing.T) {
+	own, other := signed(7, func(item *store.Item) { item.Header.Replaces = item.Header.Seq == 7 }), signed(8, otherBytes(7, 8))
+	s := storeWith(t, append(own, other[6])...)
+	st.Save(t, s, st.Retention/2, other[7])
+	st.Must(t, s.Prune(st.Retention))
+	f := stream.Follow(s, reached(t, own))
+	expect(t, f, "conflict(a7) a8'")
+	s.Leases.SetVersionGone(st.After(other[6]))
+	expect(t, f, "gap(a7-7)")
+}

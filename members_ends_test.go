@@ -84,6 +84,14 @@ func TestARightEndAboveARejectedBlockIsNotCalledWrong(t *testing.T) {
 		if must(t, err); hasNote(&status, "network_file") || !slices.Equal(sealsOf(t, joiner, producer.Key()), net.Network.Retired) {
 			t.Errorf("the notes are %v, and the ends %v", status.Notes, status.Ends)
 		}
+		blocks, err := joiner.Follow("")
+		must(t, err)
+		for i, want := range []larkcast.EventKind{larkcast.EventStart, larkcast.EventBlock, larkcast.EventRejected, larkcast.EventRejected} {
+			event, err := blocks.Next(nodetest.Context(t))
+			if must(t, err); event.Kind != want || event.Block.Seq != uint64(i) {
+				t.Fatalf("event %d is %s of block %d, want %s", i, event.Kind, event.Block.Seq, want)
+			}
+		}
 	})
 }
 

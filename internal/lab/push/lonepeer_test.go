@@ -1,9 +1,11 @@
 package push
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -12,7 +14,19 @@ import (
 // Two nodes of three are most of the network, so the producer is not cut off. Its one peer's downlink is still not its own uplink.
 func TestAProducerWhoseOnlyPeerIsSlowIsNotThrottled(t *testing.T) {
 	t.Parallel()
-	l := newLoad(t, "surge", "nodes=3", "blocks.producers=1", "blocks.interval=500ms", "blocks.surge_for=0s", "drain=1s", "header_version=2")
+	answersPromptlyBesideASlowPeer(t, "header_version=2") // version 3 gives another run, which the next test has
+}
+
+func TestAProducerWhoseOnlyPeerIsSlowIsNeverHeldBack(t *testing.T) {
+	knownbug.Expect(t, "was answered at")
+	for seed := 1; seed <= 12; seed++ {
+		answersPromptlyBesideASlowPeer(t, fmt.Sprint("seed=", seed))
+	}
+}
+
+func answersPromptlyBesideASlowPeer(t *testing.T, setting string) {
+	t.Helper()
+	l := newLoad(t, "surge", "nodes=3", "blocks.producers=1", "blocks.interval=500ms", "blocks.surge_for=0s", "drain=1s", setting)
 	producer := l.calls[0].Producer
 	slow, away := (producer+1)%3, (producer+2)%3
 	l.Plan.Faults = []plan.Fault{

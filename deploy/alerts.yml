@@ -75,7 +75,7 @@ groups:
         annotations: { summary: "{{ $labels.instance }} has used 90% of its disk limit." }
 
       - alert: LarkcastUnhealthy
-        expr: larkcast_note{code=~"behind|block_excluded|block_stranded|block_withheld|blocks_evicted|body_missing|clock|duplicate_key|few_peers|few_trusted|former_unlisted|judge_failing|key_awaits_trusted|key_held|lost_block|network_file|no_subscriber|outdated_peer|own_block_rejected|producer_over_rate|producer_unlisted|sentry_refuses|signer_failing|slow_disk|slow_judge|slow_signer|slow_uplink|too_many_versions|trusted_list_full|trusted_unreachable|trusted_wrong_key|votes_missed|votes_shed|votes_unspread"} == 1
+        expr: larkcast_note{code=~"behind|block_excluded|block_stranded|block_withheld|blocks_evicted|body_missing|clock|duplicate_key|few_peers|few_trusted|former_unlisted|judge_failing|key_awaits_trusted|key_held|lost_block|network_file|no_subscriber|no_vote_holder|outdated_peer|own_block_rejected|producer_over_rate|producer_unlisted|sentry_refuses|signer_failing|slow_disk|slow_judge|slow_signer|slow_uplink|too_many_versions|trusted_list_full|trusted_unreachable|trusted_wrong_key|votes_missed|votes_shed|votes_unspread"} == 1
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} reports {{ $labels.code }}." }

@@ -84,3 +84,14 @@ tests:
             exp_annotations: { summary: "No peer answers b." }
           - exp_labels: { instance: c, severity: critical }
             exp_annotations: { summary: "No peer answers c." }
+
+  - name: a node that is ready reaches no holder of votes
+    interval: 30s
+    input_series:
+      - { series: 'larkcast_note{instance="a", code="no_vote_holder"}', values: "1x20" }
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: LarkcastUnhealthy
+        exp_alerts:
+          - exp_labels: { instance: a, code: no_vote_holder, severity: warning }
+            exp_annotations: { summary: "a reports no_vote_holder." }

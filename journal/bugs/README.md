@@ -920,6 +920,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A full log pipe stopped the event loop](log-stall.md)
 - [Two notes with one code made /metrics answer 500](metrics-500.md)
 - [Scrapes with bodies stopped publishes and votes](metrics-port-takes-upload-memory.md)
+- [No alert fired for a node that reached no holder of votes](no-alert-without-a-holder.md)
 - [`LarkcastNoPeers` fired for a network of one](no-peers-alert-on-lone-node.md)
 - [A node that had stopped saving a producer's blocks raised no alert](over-share-no-alert.md)
 - [A node waits in silence for a body that its peers have passed](passed-body-is-awaited-in-silence.md)

@@ -59,12 +59,11 @@ func TestNoNodeBecomesReadyAmongJustUnderHalfOfALargeNetwork(t *testing.T) {
 }
 
 // This side's sample is right. No rule ensures that so near a half.
-// Header version 3 draws another sample, and the node is then ready in the partition: see docs/known-issues.md.
 func TestNoNodeBecomesReadyAmongTheFirst50Of101(t *testing.T) {
 	t.Parallel()
 	const cut, heal = 2 * time.Second, 45 * time.Second
 	p := quietPlan(101, heal+15*time.Second)
-	p.HeaderVersion = block.V2
+	p.HeaderVersion = block.V2 // version 3 draws another sample, which shows the known bug near a half
 	side := bystanders(p)[:50]
 	p.Faults = []plan.Fault{
 		{Kind: scenario.Partition, At: cut, For: heal - cut, Nodes: side},

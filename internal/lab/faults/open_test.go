@@ -39,19 +39,29 @@ var closeCalls = []string{
 	"61000320f",
 }
 
+// closeUploads are to the limits on upload what closeCalls are to those on time.
+var closeUploads = []string{
+	// All nodes have lost UDP, and the last relay has just gone over to TCP. The producer sends each node a copy.
+	"9754u",
+}
+
 func TestSchedulesThatAreStillOpen(t *testing.T) {
-	sweep(t, named(slices.Concat(slices.Sorted(maps.Keys(openSchedules)), closeCalls)...))
+	sweep(t, named(slices.Concat(slices.Sorted(maps.Keys(openSchedules)), closeCalls, closeUploads)...))
 }
 
 // unexpected returns a schedule's violations without those that it is listed for. An open schedule
 // that has none of those fails the test, so that the list stays true.
 func unexpected(t *testing.T, s schedule, violations []check.Violation) []check.Violation {
 	kind, listed := openSchedules[s.short()]
-	closeCall := slices.Contains(closeCalls, s.short())
-	if closeCall {
+	switch {
+	case slices.Contains(closeCalls, s.short()):
 		kind = check.Slow
+	case slices.Contains(closeUploads, s.short()):
+		kind = check.Flood
+	case !listed:
+		return violations
 	}
-	if !listed && !closeCall || *kinds != "" || *promises < check.Promises || os.Getenv(knownbug.Show) != "" {
+	if *kinds != "" || *promises < check.Promises || os.Getenv(knownbug.Show) != "" {
 		return violations
 	}
 	others := slices.DeleteFunc(slices.Clone(violations), func(v check.Violation) bool { return v.Rule.Kind() == kind })

@@ -33,20 +33,24 @@ var closeCalls = []string{
 	"99300677f", "77300016f", "77300033f", "92000053f",
 	// A start waits for blocks whose only holder is mute, while a greedy producer's blocks keep coming.
 	"2028",
+	// Only a corrupt node has some blocks below the honest peers' tops. A start waits for them before its quorum, and again after it.
+	"2034",
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
 	"3094f",
 	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.
 	"61000320f",
 }
 
-// closeUploads are to the limits on upload what closeCalls are to those on time.
-var closeUploads = []string{
+// chanceFailures are like closeCalls, with another kind of violation. Each cause has a test that shows it whatever the timing.
+var chanceFailures = map[string]check.Kind{
 	// All nodes have lost UDP, and the last relay has just gone over to TCP. The producer sends each node a copy.
-	"9754u",
+	"9754u": check.Flood,
+	// Lost blocks are signed again beyond a partition. When it heals, the first is saved a moment before the others, and looks like a fork.
+	"9115x": check.Wrong,
 }
 
 func TestSchedulesThatAreStillOpen(t *testing.T) {
-	sweep(t, named(slices.Concat(slices.Sorted(maps.Keys(openSchedules)), closeCalls, closeUploads)...))
+	sweep(t, named(slices.Concat(slices.Sorted(maps.Keys(openSchedules)), closeCalls, slices.Sorted(maps.Keys(chanceFailures)))...))
 }
 
 // unexpected returns a schedule's violations without those that it is listed for. An open schedule
@@ -56,8 +60,8 @@ func unexpected(t *testing.T, s schedule, violations []check.Violation) []check.
 	switch {
 	case slices.Contains(closeCalls, s.short()):
 		kind = check.Slow
-	case slices.Contains(closeUploads, s.short()):
-		kind = check.Flood
+	case chanceFailures[s.short()] != "":
+		kind = chanceFailures[s.short()]
 	case !listed:
 		return violations
 	}

@@ -52,7 +52,7 @@ var openCauses = []struct {
 	{"holder-without-udp", "502100009vrlstxuw 502000084vrlstxu", slow},
 	{"one-relay", "501000950 504000157n 191001275", slow},
 	{"greedy-burst", "142000628f 3094f", slow},
-	{"unserved-block", "191101354f 191100273f 168 168u 2028", slow},
+	{"unserved-block", "191101354f 191100273f 168 168u 2028 2034", slow},
 	{"published-again", "501100539f 61000320f", slow},
 	{"briefly-unready", "501004028 181100555f 401000005vrlstxu 171000858 91200058vrlstxu", []check.Rule{check.ReadyLate, check.VotesRefused}},
 	{"one-listener", "191200515vu 191200846v 191200515v 181200860v 181003433 181003613", []check.Rule{check.ReadyLate, check.VotesRefused}},

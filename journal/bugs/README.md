@@ -1013,3 +1013,4 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [The downlink's rate became NaN, and the node pulled nothing](a-rate-that-is-no-number.md)
 - [Prompt answers renewed the wait of slow ones](prompt-answers-renew-a-delay.md)
 - [Three tests failed without a fault of the node](three-tests-failed-without-a-fault.md)
+- [A block that is signed again and arrives late looks like a fork (open)](late-block-signed-again-looks-like-a-fork.md)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -175,4 +176,22 @@ func wantNoRepeatsAboveHoles(t *testing.T, first, last uint64) {
 	if needless > 0 {
 		t.Errorf("%d holes make blocks come again", needless)
 	}
+}
+
+// Block 12 was signed again beyond a partition, and is saved a moment before the blocks that show it to be the reader's own.
+func TestResigned_BlockThatArrivesLateIsNoFork(t *testing.T) {
+	knownbug.Expect(t, "blocks came again")
+	var now time.Duration
+	items := signed(22)
+	s, r := storeWith(t, items[:11]...), readerOf(t, items)
+	f := stream.Follow(s, r.place())
+	f.ShareWaits(stream.NewWaits(func() time.Duration { return now }, func() bool { return true }))
+	r.drain(f)
+	now = 3 * stream.Patience
+	for _, item := range items[11:] {
+		item.Age = 2 * stream.Patience
+		st.Save(t, s, now, item)
+		r.drain(f)
+	}
+	r.want(items, 0)
 }

@@ -21,3 +21,5 @@ The partition healed after 18 s, so that time was over when block 12 was saved, 
 | --- | --- |
 | `9754u` | All 14 nodes are on TCP at a publish, the last since 0.5 s. The producer sends each a copy, and the mean is 8.97 for 5. Before, it handed the block to one node. That is the known issue of relays on TCP. |
 | `2034` | A start ends 69 ms late, where it had 21 ms to spare. A corrupt node has the only copies of some blocks, [as before](../slack-in-the-schedules.md). The test of its earlier bug now allows just that start's lateness, by under a second. No second reader has judged this yet. |
+
+The seeds of the open causes `published-again` and `udp-lost` began to pass, though nothing had fixed those. The same faults with one more feature, such as `61000320fx` and `1027vrltu`, still show them, and joined their lists.

@@ -62,6 +62,35 @@ func TestReturnerGetsThroughAnArchive(t *testing.T) {
 	}
 }
 
+func TestReturnerFetchesItsConsumersSibling(t *testing.T) {
+	t.Parallel()
+	for _, seq := range []uint64{3, 5} {
+		for _, acked := range []bool{false, true} {
+			t.Run(fmt.Sprintf("of %d, acknowledged %v", seq, acked), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, 5, 1)
+				producer, archive, n := w.nodes[0], w.nodes[1], w.nodes[4]
+				st.Must(t, archive.Store.Consumers.Create("archive", nil))
+				st.Must(t, n.Store.Consumers.Create("app", nil))
+				w.spread(w.history(1, 5, 100)...)
+				if acked {
+					st.Must(t, n.Store.Consumers.Ack("app", stream.End(n.Store)))
+				}
+				n.kill()
+				sibling := w.confirm(producer.replace(seq))
+				w.history(1, 15, 100)
+				w.run(window + grace + time.Minute)
+				w.history(1, 1, 100)
+				n.restart(nil)
+				w.until(20*time.Second, "the sibling is here", func() bool { return n.holds(sibling) })
+				if w.run(2 * retention); !n.holds(sibling) {
+					t.Error("the sibling was not kept for the consumer")
+				}
+			})
+		}
+	}
+}
+
 // readBodies reads the blocks that follow a number, and returns the last.
 func readBodies(t *testing.T, f *stream.Follower, read uint64) uint64 {
 	for {

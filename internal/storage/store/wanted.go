@@ -302,6 +302,15 @@ func (q *Leases) Spared(producer ident.Key, seq uint64) bool {
 	return seq <= h.beforeBase.Seq && !h.pruned
 }
 
+// OwesSiblings reports whether the consumers are owed a number's other versions at any age: it is held, and the node has not pruned its way past it.
+// Their leases bring only the numbers that are lacking.
+func (q *Leases) OwesSiblings(producer ident.Key, seq uint64) bool {
+	q.mu.RLock()
+	defer q.mu.RUnlock()
+	h := q.index.of(producer)
+	return len(q.consumers.Set) > 0 && !h.pruned && len(h.versions(seq)) > 0
+}
+
 // WantSiblings says that a reader stands at a Spared number. It may have left before a sibling of a lower one came.
 func (q *Leases) WantSiblings(producer ident.Key) {
 	q.mu.Lock()

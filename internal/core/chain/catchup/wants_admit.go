@@ -257,14 +257,14 @@ func (ws *Wants) named(l *log.Log, h *block.Header) bool {
 // passed a number cannot know that it lacks another version. So a version inside the window is taken from the forks that
 // peers list, whether its number has expired here, came before the node joined, or lies under a checkpoint.
 // So is any that they still retain, for a reader from before the node's history.
-// So is another label for a body that it holds only as rejected.
+// So is another label for a body that it holds only as rejected, and a version of any age that a consumer is owed.
 // One that the node has itself pruned is no news to its readers, and would take the room of the blocks that they wait for.
 func (ws *Wants) mayBeSibling(l *log.Log, h *block.Header, age time.Duration) bool {
 	limit := ws.node.Store.Reach(ws.node.Now())
 	if ws.node.Store.Leases.SiblingsWanted(l.Key) {
 		limit += ws.node.Store.Grace()
 	}
-	fresh := (age <= limit || ws.relabels(h)) && !ws.node.Store.LatelyPruned(h)
+	fresh := (age <= limit || ws.relabels(h) || ws.node.Store.Leases.OwesSiblings(l.Key, h.Seq)) && !ws.node.Store.LatelyPruned(h)
 	return fresh && (ws.heads.ClaimsSibling(l, h.Seq) || len(ws.node.Store.Headers(l.Key, h.Seq)) > 0)
 }
 

@@ -24,3 +24,13 @@ Where most peers are archives the base stays. A block that came past the window 
 ## Cost
 
 The node is ready before it has its consumer's expired blocks, and a stream may have a block fetched twice. A consumer that acknowledges nothing still fills the store.
+
+## The fix lost a sibling
+
+Another tester (a model) found this on real processes. Block 5 was replaced while the consumer's node, which held the original, was down. After its return the node fetched 6 to 20 from an archive,
+but not the confirmed replacement. Once the archive let that go, the consumer got a gap.
+
+A consumer's lease brings only the numbers that are lacking. Other versions come by comparing forks, and now that the base had moved, `mayBeSibling` refused them for their age.
+A node with a consumer now takes another version of a held number at any age, until its own pruning moves the base (`Leases.OwesSiblings`).
+
+The test is `ReturnerFetchesItsConsumersSibling`. The cost is the disk for such versions, which a node with a consumer may fetch though that has read on. They still leave room for live blocks, so a full store puts them off.

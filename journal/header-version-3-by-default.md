@@ -38,4 +38,4 @@ The random schedules still begin in version 2 unless they are drawn with `-heade
 on `dfdd41a6`, blocks are held back for seconds with two of six seeds in version 2, and with three in version 3. In the four runs that were traced the window held them, and the uplink's rate was right.
 With the later fixes, blocks are held back with seeds 6 and 9 of twelve in version 2, and with 1, 6 and 9 in version 3. Those runs were not traced. `TestAProducerWhoseOnlyPeerIsSlowIsNeverHeldBack` runs the twelve, and is marked as a known bug.
 
-Version 2 is also kept by `TestNoNodeBecomesReadyAmongTheFirst50Of101`, which says itself that it rests on a lucky sample. In version 3 it draws another, and shows the known issue of a side that is just under half.
+Version 2 is also kept by `TestNoNodeBecomesReadyAmongTheFirst50Of101`, which says itself that it rests on a lucky sample. In version 3 it draws another, and shows the known issue of a side that is just under half. It now [does so in version 2 too](bugs/ready-on-one-side-of-a-partition.md#the-first-50-of-101).

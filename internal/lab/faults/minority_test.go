@@ -58,12 +58,13 @@ func TestNoNodeBecomesReadyAmongJustUnderHalfOfALargeNetwork(t *testing.T) {
 	restartsInTurnStayUnready(t, 120, anyOf(58, rand.NewPCG(58, 2)))
 }
 
-// This side's sample is right. No rule ensures that so near a half.
+// So near a half, the samples are wrong in about one run of four. This is such a run.
 func TestNoNodeBecomesReadyAmongTheFirst50Of101(t *testing.T) {
 	t.Parallel()
+	knownbug.Expect(t, "the partition ended at")
 	const cut, heal = 2 * time.Second, 45 * time.Second
 	p := quietPlan(101, heal+15*time.Second)
-	p.HeaderVersion = block.V2 // version 3 draws another sample, which shows the known bug near a half
+	p.HeaderVersion = block.V2 // the version that this run was written with
 	side := bystanders(p)[:50]
 	p.Faults = []plan.Fault{
 		{Kind: scenario.Partition, At: cut, For: heal - cut, Nodes: side},

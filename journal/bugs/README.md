@@ -805,6 +805,9 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [No rule held lost votes to their counters](lost-votes-unchecked.md)
 - [One voter kept the judge from all the others](loud-voter-fills-the-judges-queue.md)
 - [A member that reached no holder lost all votes in silence](member-reaches-no-holder.md)
+- [Members without a bridge lose votes in silence](members-without-a-bridge-lose-votes-untold.md) (open)
+- [Two unready members got no bridge](unready-members-get-no-bridge.md)
+- [A member behind one bridge lost a fifth of the votes](one-bridge-starves-its-member.md)
 - [`VoteStream.Next` showed a loss of unknown size as none](next-shows-a-loss-as-none.md)
 - [A node that had been cut off delivered votes that were up to 20 s old](old-votes-after-a-partition.md)
 - [Votes that waited for the processor in an owed slot were in no counter](owed-votes-counted-late.md)

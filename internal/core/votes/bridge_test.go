@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -50,6 +51,15 @@ func estrange(some, others []*node) {
 	}
 }
 
+// anchorAt has narrow nodes name one holder, as if the others had joined later. Only those that miss it ask for a bridge.
+func anchorAt(holder *node, narrow []*node) {
+	for _, n := range narrow {
+		n.relay.interest.bridge.anchor = n.view[holder]
+		n.do(n.relay.interest.tellNeighbours)
+	}
+	holder.w.run(time.Second)
+}
+
 // Several such members are each other's holders, so none of them lacks one.
 func TestBridge_JoinsMembersThatReachOnlyNarrowPeers(t *testing.T) {
 	t.Parallel()
@@ -85,6 +95,59 @@ func TestBridge_CastsAreRefusedIfNoPeerHasRoom(t *testing.T) {
 	w.expect(fast, own, 1)
 	if apart[0].expectTold(theirs); len(own) > 5 {
 		t.Errorf("it accepted %d of 20 votes", len(own))
+	}
+}
+
+func TestBridge_UnreadyMembersGetOne(t *testing.T) {
+	t.Parallel()
+	w, fast, slow, apart := tieredWorld(t, 2, 100*mbit)
+	anchorAt(fast[0], slow)
+	for _, n := range apart {
+		n.unready = true
+	}
+	estrange(apart, fast)
+	cast := w.vote(fast, 20, retention)
+	w.run(Window)
+	w.expect(apart, cast, 1)
+}
+
+// A bridge gives a member 3 Mbit/s, and the votes take 9. Two peers answer the first call for one.
+func TestBridge_AMemberThatFallsBehindGetsMore(t *testing.T) {
+	t.Parallel()
+	w, fast, slow, apart := tieredWorld(t, 1, 100*mbit)
+	anchorAt(fast[0], slow)
+	estrange(apart, fast)
+	w.run(Window)
+	var cast []string
+	for i := range 30_000 {
+		cast = append(cast, w.ballot(1000))
+		if err := fast[i%len(fast)].cast(cast[i]); err != nil {
+			t.Fatal(err)
+		}
+		w.run(time.Second / 1000)
+	}
+	w.run(retention)
+	w.expect(apart, cast, 1)
+}
+
+func TestBridge_MembersWithoutOneLoseNothingUntold(t *testing.T) {
+	knownbug.Expect(t, "no report covers")
+	t.Parallel()
+	w, fast, slow, apart := tieredWorld(t, 2, mbit/4)
+	w.vote(fast, 400, Window)
+	anchorAt(fast[0], slow)
+	estrange(apart, fast)
+	var theirs, own []string
+	for range 20 {
+		theirs = append(theirs, w.vote(fast, 400, time.Second)...)
+		if data := w.ballot(128); apart[0].cast(data) == nil {
+			own = append(own, data)
+		}
+	}
+	w.vote(fast, 400, tellingTime)
+	apart[0].expectTold(theirs)
+	if slices.ContainsFunc(own, func(data string) bool { return fast[0].got[data] == 0 }) {
+		fast[0].expectTold(own)
 	}
 }
 

@@ -86,7 +86,7 @@ type peerInterest struct {
 
 func newInterest(c Config, r *relay) *interest {
 	i := &interest{env: c.Env, relay: r, window: r.window, self: c.Self, judges: c.Judge != nil, holdUntil: c.Env.Now() + Window}
-	i.bridge = bridge{env: c.Env, interest: i, probe: c.Probe, ready: c.Ready, apartSince: env.Never, aloneSince: env.Never}
+	i.bridge = bridge{env: c.Env, interest: i, probe: c.Probe, ready: c.Ready, apartSince: env.Never, aloneSince: env.Never, missingSince: env.Never}
 	i.timer = c.Env.NewTimer(i.review)
 	return i
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
+// meetingTime is how long an unready node may miss an anchor only because it has yet to meet its neighbours.
+const meetingTime = Window
+
 // bridge keeps the holders connected. Recovery and the counts of losses pass only between holders, so a member that shares
 // no address family or transport with them, or is cut off from them alone, would have only narrow peers in common with them.
 //
@@ -30,6 +33,8 @@ type bridge struct {
 	// apartSince is since when this node has failed to reach some peer's anchor, and aloneSince since when it has
 	// also reached no holder and no bridge. Both are Never otherwise.
 	apartSince, aloneSince env.Time
+	// missingSince is like apartSince, but takes in the meetingTime.
+	missingSince env.Time
 }
 
 // anchorID returns the start of the anchor's ID, or zero.
@@ -81,15 +86,20 @@ func (b *bridge) asked(by *peer.Peer, unreached uint64) {
 	i.remind(by)
 }
 
-// seek asks for a bridge if the node needs one, or has those that it uses go on.
-func (b *bridge) seek() {
+// seek asks for a bridge if the node needs one, or has those that it uses go on. A bridge gives each asker only a share
+// of its uplink, so a node that is behind with the votes asks for a further one.
+func (b *bridge) seek(behind bool) {
 	i, now := b.interest, b.env.Now()
 	beyond, alone := b.beyondReach()
+	if b.missingSince = since(b.missingSince, now, len(beyond) > 0); !alone && !b.ready() && b.missingSince >= now-meetingTime {
+		beyond = nil
+	}
 	bridges := slices.DeleteFunc(slices.Clone(beyond), func(p *peer.Peer) bool { return !i.peers.Get(p).bridge })
 	b.apartSince = since(b.apartSince, now, len(beyond) > 0)
 	b.aloneSince = since(b.aloneSince, now, len(beyond) > 0 && alone && len(bridges) == 0)
-	if len(bridges) == 0 && b.apartSince < now-longestSilence && !i.relay.load.strained() { // more holders would add to an overload
-		bridges = []*peer.Peer{pick(b.env, beyond, nil, pollWeight)}
+	tooFew := len(bridges) == 0 || behind && len(bridges) < holdersEach
+	if tooFew && b.apartSince < now-longestSilence && !i.relay.load.strained() { // more holders would add to an overload
+		bridges = append(bridges, pick(b.env, beyond, bridges, pollWeight))
 	}
 	for _, p := range bridges {
 		if p != nil {
@@ -113,8 +123,8 @@ func (b *bridge) beyondReach() (beyond []*peer.Peer, alone bool) {
 	i, table := b.interest, b.interest.relay.table
 	among := table.Within(ident.Subtree{})
 	if alone = !slices.ContainsFunc(among, i.standingHolder); !alone {
-		// A narrow node recovers from any holder, and one behind NAT links no others. One that starts has yet to meet its neighbours.
-		if i.window.narrow() || !table.Reachable() || !b.ready() {
+		// A narrow node recovers from any holder, and one behind NAT links no others.
+		if i.window.narrow() || !table.Reachable() {
 			return nil, false
 		}
 		among = i.neighbours()

@@ -34,3 +34,8 @@ A, B and C together are the place to go on from.
 ## Test
 
 `TestAProducerOnTCPKeepsWithinItsUplink`, which is expected to fail. It runs in the simulator, whose TCP must first report a connection's room.
+
+## It got worse at half of the link
+
+A tester (a model) found that holding pushes for a full connection makes this begin earlier. At 25 Mbit/s and 4.5 MB every 3 s, repairs rose from under 0.1 copies to 0.16 to 0.37. The median block took 4.3 to 5.2 s in 3 of 8 runs, against 2.0 to 2.6 s on `dfdd41a6`. None was late, and with `up_mbit` it took 1.8 s.
+By reading, held stripes leave the queues, so spare ones take the overrated link. The holding stays: it is better at 4 and 6 Mbit/s, behind two sentries, with a paused peer and for a hub.

@@ -15,12 +15,14 @@ This page has the rest.
 | Votes with `-regroups` | A loss in a group that its reader drops later is never checked. Time in which the node is down counts as a pause. | Owe a vote if its group was read for 20 s after it. |
 | The model of random trees | Its peers always supply a damaged version, so it never meets that gap. Two later finds were there. | Let some searches fail. |
 | `TestNoNodeBecomesReadyAmongTheFirst50Of101` | Its run is unchanged, but it is marked as a known bug: it has [met the issue](bugs/ready-on-one-side-of-a-partition.md#the-first-50-of-101) of a side with over 45%. So it no longer guards the fix for a minority of the earliest nodes. | Fix that issue. |
+| Schedules `9115x`, `9754u` and `2034` | Each is excused for the open bug that it meets by chance, and does not fail once that is cured. | Fix those bugs. |
 | Blocks below a checkpoint | No test fails if `noteLostParents` strands them before a search has ended. | Add one. |
 
 ## Changed with the rule
 
 - With `confirmations = 0`, the audit and the lab take one ready peer for a quorum, as the product does.
 - Under a seal that names no end, a joiner must now lack the true blocks, say so, and get them once an end is named. The case "an end, then a bare seal" was dropped with that change. It hid a bug, and is back in `TestSealsWrongEndCanBeReplaced`.
+- In the delivery schedules, a header without a body no longer makes a gap false, where the reader's node needs the body.
 - A loss of votes without a count is shown as 1.
 - An origin's ninth link to a topic is taken while places are free.
 - Two tests publish their 20 to 30 MB in parts, since a burst is now held back. Their assertions are the same.

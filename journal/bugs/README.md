@@ -410,6 +410,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 ## Keys that leave, and trusted nodes
 
 - [Trusted nodes that lagged drew more callers, and confirmed nothing](lag-draws-callers.md)
+- [Open: an old list seals a returned key for good](old-list-seals-a-returned-key.md)
 - [A block that reused an expired number expired untold](reused-number-expires-untold.md)
 - [Idle keys pushed a removed producer out of the trusted nodes' list](idle-keys-push-out-a-removed-producer.md)
 - [A joiner took a thief's block while it paged the trusted nodes' list](joiner-saves-while-it-pages.md)

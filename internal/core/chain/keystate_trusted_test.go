@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -85,5 +86,18 @@ func TestQuotes_AQuestionWithoutPagesGetsTheLists(t *testing.T) {
 	quotes := a.answerTo(a.nodes[1], &wire.AskQuotes{})
 	if len(quotes) != len(a.trusted) || slices.ContainsFunc(quotes, func(q *wire.Quote) bool { return q.Question.Kind != wire.WordSeals }) {
 		t.Errorf("the answer is %+v", quotes)
+	}
+}
+
+func TestAnOldListSealsNoReturnedKeyForGood(t *testing.T) {
+	knownbug.Expect(t, "lacks the later block")
+	a := newAgreeing(t)
+	a.give([]*node{a.plain}, a.seal())
+	a.run(10 * time.Second)
+	missed := a.nodes[0].publish(100)
+	a.run(5 * time.Second)
+	a.give(a.nodes, a.removal())
+	if a.run(time.Minute); !a.plain.holds(missed) {
+		t.Error("with the newest list, the node still lacks the later block")
 	}
 }

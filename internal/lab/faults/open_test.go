@@ -41,12 +41,12 @@ var closeCalls = []string{
 	"61000320f",
 }
 
-// chanceFailures are like closeCalls, with another kind of violation. Each cause has a test that shows it whatever the timing.
-var chanceFailures = map[string]check.Kind{
+// chanceFailures are like closeCalls, and may break only these rules. Each cause has a test that shows it whatever the timing.
+var chanceFailures = map[string][]check.Rule{
 	// All nodes have lost UDP, and the last relay has just gone over to TCP. The producer sends each node a copy.
-	"9754u": check.Flood,
+	"9754u": {check.RelayMean},
 	// Lost blocks are signed again beyond a partition. When it heals, the first is saved a moment before the others, and looks like a fork.
-	"9115x": check.Wrong,
+	"9115x": {check.FalseConflict, check.Repeated},
 }
 
 func TestSchedulesThatAreStillOpen(t *testing.T) {
@@ -57,18 +57,21 @@ func TestSchedulesThatAreStillOpen(t *testing.T) {
 // that has none of those fails the test, so that the list stays true.
 func unexpected(t *testing.T, s schedule, violations []check.Violation) []check.Violation {
 	kind, listed := openSchedules[s.short()]
+	rules := chanceFailures[s.short()]
 	switch {
 	case slices.Contains(closeCalls, s.short()):
 		kind = check.Slow
-	case chanceFailures[s.short()] != "":
-		kind = chanceFailures[s.short()]
+	case rules != nil:
+		kind = rules[0].Kind()
 	case !listed:
 		return violations
 	}
 	if *kinds != "" || *promises < check.Promises || os.Getenv(knownbug.Show) != "" {
 		return violations
 	}
-	others := slices.DeleteFunc(slices.Clone(violations), func(v check.Violation) bool { return v.Rule.Kind() == kind })
+	others := slices.DeleteFunc(slices.Clone(violations), func(v check.Violation) bool {
+		return v.Rule.Kind() == kind && (rules == nil || slices.Contains(rules, v.Rule))
+	})
 	if len(others) < len(violations) {
 		fmt.Printf("OPEN %s fails as %q, which is known\n", s.short(), kind)
 	} else if listed {

@@ -11,6 +11,7 @@ func TestABadLimitIsNamed(t *testing.T) {
 		`shared_link.mbit=100`:                        "shared_link.nodes: must be from 1",
 		`shared_link={nodes = 4, queue = "1s"}`:       "shared_link: needs mbit or packets",
 		`shared_link={nodes = 4, mbit = 10}`:          "shared_link.queue: must be from 1ms",
+		`shared_link={nodes = 4, mbit_in = -1}`:       "shared_link.mbit_in: must be from",
 		`shared_link={nodes = 4, mbit = nan}`:         "shared_link.mbit: must be from",
 		`shared_link={nodes = 4, packets = -1}`:       "shared_link.packets: must be from",
 		link + `policer_pps = 10}]`:                   "policer_pps and policer_burst: each needs the other",

@@ -59,6 +59,7 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 		return pair{with(`at = "1s", ` + event), with(`at = "1s", ` + event + ", " + key)}
 	}
 	const shared = everyKey + `shared_link = {nodes = 5, mbit = 30, packets = 9000, queue = "1s"}`
+	const inbound = everyKey + `shared_link = {nodes = 5, mbit_in = 30, packets_in = 9000, queue = "1s"}`
 	const mempool = everyKey + `mempool = {tx_size = 400, private = 0, miss = 0, cold = 0, surprise = 0}`
 	const kill, degrade = `do = "kill", share = 1`, `do = "degrade", share = 0.5, up_mbit = 150`
 	const mute = `do = "mute", share = 0.7`
@@ -97,6 +98,9 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 		"shared_link.mbit":     varies(shared, "mbit = 30", "mbit = 10"),
 		"shared_link.packets":  varies(shared, "packets = 9000", "packets = 900"),
 		"shared_link.queue":    varies(shared, `queue = "1s"`, `queue = "1ms"`),
+
+		"shared_link.mbit_in":    varies(inbound, "mbit_in = 30", "mbit_in = 10"),
+		"shared_link.packets_in": varies(inbound, "packets_in = 9000", "packets_in = 900"),
 
 		"link.share":      {everyKey, strings.NewReplacer("share = 0.50", "share = 0.3", "share = 0.5,", "share = 0.7,").Replace(everyKey)},
 		"link.up_mbit":    edit("up_mbit = 20,", "up_mbit = 10,"),
@@ -167,7 +171,8 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 	for table, shape := range tables {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(shape)) {
 			key := field.Tag.Get("toml")
-			if _, tried := cases[table+key]; !tried && !field.Anonymous && tables[table+key+"."] == nil && !slices.Contains([]string{"-", "name", "do"}, key) {
+			// measured_speeds needs an option of the simulator, and has a test of its own.
+			if _, tried := cases[table+key]; !tried && !field.Anonymous && tables[table+key+"."] == nil && !slices.Contains([]string{"-", "name", "do", "measured_speeds"}, key) {
 				t.Errorf("%s%s has no case", table, key)
 			}
 		}

@@ -28,10 +28,10 @@ func chooseKernel() (*kernel, error) {
 		return nil, errors.New("GODEBUG has cpu.avx512ifma=off")
 	case x.HasAVX512F && x.HasAVX512VL && x.HasAVX512DQ && x.HasAVX512BW && x.HasAVX512IFMA:
 		return ifmaKernel, nil
-	case x.HasAVX2:
+	case x.HasAVX2 && x.HasFMA:
 		return avx2Kernel, nil
 	}
-	return nil, errors.New("the processor has neither AVX-512 IFMA nor AVX2")
+	return nil, errors.New("the processor has neither AVX-512 IFMA nor AVX2 with FMA")
 }
 
 // Chosen returns the instruction set in use, or why there is none. The first call runs a self-test,

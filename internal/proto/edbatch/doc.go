@@ -1,4 +1,4 @@
-// Package edbatch checks the Ed25519 signatures of a batch of votes with AVX-512 IFMA, or with AVX2.
+// Package edbatch checks the Ed25519 signatures of a batch of votes with AVX-512 IFMA, or with AVX2 and FMA.
 //
 // It gives one of two answers: "every vote of this batch is valid under ZIP 215", or "ask the library".
 // It never rejects a vote, and it sees only public data, so nothing here takes constant time. The one

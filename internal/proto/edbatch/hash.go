@@ -34,19 +34,19 @@ var initialState = func() (state [8][lanes]uint64) {
 type hasher struct {
 	state [8][lanes]uint64
 	texts [lanes][textSize]byte
-	long  []byte // the text of a large vote
+	left  [lanes]int64 // minus the blocks that each lane has yet to hash
+	long  []byte       // the text of a large vote
 }
 
 // hash leaves the result in state.
 func (h *hasher) hash(domain []byte, votes []*wire.Vote) {
-	// active says, for each block, which lanes' messages reach it.
-	var active [textSize / sha512.BlockSize]uint64
 	var long uint // the lanes whose texts have no room
-	h.state = initialState
+	most := 0
+	h.state, h.left = initialState, [lanes]int64{}
 	for lane, v := range votes {
 		size := 64 + v.SignedSize(domain)
 		blocks := (size + minPadding + sha512.BlockSize - 1) / sha512.BlockSize
-		if blocks > len(active) {
+		if blocks*sha512.BlockSize > textSize {
 			long |= 1 << lane
 			continue
 		}
@@ -54,20 +54,15 @@ func (h *hasher) hash(domain []byte, votes []*wire.Vote) {
 		copy(text[:32], v.Sig[:32])
 		copy(text[32:64], v.Voter[:])
 		v.AppendSigned(text[:64], domain)
-		if asm.hashBlock == nil {
-			h.setLane(lane, sha512.Sum512(text[:size]))
-			continue
-		}
 		text[size] = 0x80
 		clear(text[size+1:])
 		binary.BigEndian.PutUint64(text[len(text)-8:], uint64(8*size))
-		for block := range blocks {
-			active[block] |= 1 << lane
-		}
+		h.left[lane], most = -int64(blocks), max(most, blocks)
 	}
-	for block, inUse := range active {
-		if inUse != 0 {
-			asm.hashBlock(&h.state, &h.texts[0][block*sha512.BlockSize], inUse)
+	for block := range most {
+		asm.hashBlock(&h.state, &h.texts[0][block*sha512.BlockSize], &h.left)
+		for lane := range h.left {
+			h.left[lane]++
 		}
 	}
 	for ; long != 0; long &= long - 1 {

@@ -71,8 +71,7 @@ type kernel struct {
 	// negated if the digit is negative. It reads the scalar of one more term, and ignores it.
 	fillBuckets func(rows *row, terms *term, n int, shift, mask, bias uint64)
 
-	// hashBlock feeds SHA-512 one block in each lane whose bit is set in active. It reads a block for
-	// every lane: the first at text, and the others textSize bytes apart. It is nil for AVX2, where
-	// crypto/sha512 does the hashing.
-	hashBlock func(state *[8][lanes]uint64, text *byte, active uint64)
+	// hashBlock feeds SHA-512 one block in each lane where active is negative. It reads a block for
+	// every lane: the first at text, and the others textSize bytes apart.
+	hashBlock func(state *[8][lanes]uint64, text *byte, active *[lanes]int64)
 }

@@ -26,7 +26,7 @@ func addPointsIFMA(out, p, q *point, twoD *element)
 func doublePointIFMA(p *point, times int)
 func loadRowIFMA(out *point, from *row)
 func fillBucketsIFMA(rows *row, terms *term, n int, shift, mask, bias uint64)
-func hashBlockIFMA(state *[8][lanes]uint64, text *byte, active uint64)
+func hashBlockIFMA(state *[8][lanes]uint64, text *byte, active *[lanes]int64)
 
 var avx2Kernel = &kernel{
 	name:           "avx2",
@@ -40,6 +40,7 @@ var avx2Kernel = &kernel{
 	doublePoint:    doublePointAVX2,
 	loadRow:        loadRowAVX2,
 	fillBuckets:    fillBucketsAVX2,
+	hashBlock:      hashBlockAVX2,
 }
 
 func mulElementsAVX2(out, a, b *element, n int)
@@ -51,3 +52,4 @@ func addPointsAVX2(out, p, q *point, twoD *element)
 func doublePointAVX2(p *point, times int)
 func loadRowAVX2(out *point, from *row)
 func fillBucketsAVX2(rows *row, terms *term, n int, shift, mask, bias uint64)
+func hashBlockAVX2(state *[8][lanes]uint64, text *byte, active *[lanes]int64)

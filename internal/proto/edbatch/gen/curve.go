@@ -96,28 +96,29 @@ const (
 )
 
 // addTerm adds one affine point to a bucket in each lane, negated in those that negative chooses.
-// The negative of (x, y) is (-x, y), so y+x and y-x change places and 2dxy changes its sign.
+// The negative of (x, y) is (-x, y), so y+x and y-x change places. 2dxy changes its sign, and so f and g change places too.
 func addTerm(p *buckets, term operand.Mem, negative chooser) {
-	word := func(field, i int) limb { return broadcast(term.Offset(field+i*wordSize), tight) }
-	either := func(ifNegative, ifPositive int) (out element) {
+	field := func(offset int) (out element) {
 		for i := range out {
-			out[i] = negative.limb(word(ifNegative, i), word(ifPositive, i))
+			out[i] = broadcast(term.Offset(offset+i*wordSize), tight)
 		}
 		return out
 	}
-	var xy2d element
-	for i := range xy2d {
-		xy2d[i] = word(termXY2D, i)
-	}
-	for i, pad := range padFor(xy2d) {
-		xy2d[i] = negative.limb(xy2d[i].takenFrom(pad), xy2d[i])
-	}
-	c := cpu.mul(carry(p.load(coordT)), xy2d)
+	c := cpu.mul(carry(p.load(coordT)), field(termXY2D))
 	difference, sum := differenceAndSum(p.load(coordY), p.load(coordX))
 	z := p.load(coordZ)
-	f, g := differenceAndSum(add(z, z), c)
-	a := cpu.mul(difference, either(termYPlusX, termYMinusX))
-	b := cpu.mul(sum, either(termYMinusX, termYPlusX))
+	f, g := negative.swap(differenceAndSum(add(z, z), c))
+	yMinusX, yPlusX := negative.swap(field(termYMinusX), field(termYPlusX))
+	a := cpu.mul(difference, yMinusX)
+	b := cpu.mul(sum, yPlusX)
 	e, h := differenceAndSum(b, a)
 	finish(p.store, e, f, g, h)
+}
+
+// swap has a and b change places in the lanes that are set.
+func (c chooser) swap(a, b element) (first, second element) {
+	for i := range a {
+		first[i], second[i] = c.limb(b[i], a[i]), c.limb(a[i], b[i])
+	}
+	return first, second
 }

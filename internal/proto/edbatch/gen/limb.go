@@ -7,12 +7,12 @@ import (
 	"github.com/mmcloughlin/avo/operand"
 )
 
-// Why no limb overflows: all arithmetic on limbs is emitted by this file. Each function works out the
+// Why no limb overflows: all arithmetic on limbs is emitted by this file and doubles.go. Each function works out the
 // largest value that its result can have, and stops the generator if
 //
 //   - a sum, product or shift could pass 64 bits,
 //   - a difference could be negative,
-//   - a factor could pass the 52 or 32 bits that its multiplier reads, or
+//   - a factor could pass the 52 or 32 bits that its multiplier reads, or a product of doubles 103 bits, or
 //   - a value could pass the bound of the memory that it is stored in.
 //
 // A load assumes the bound that every store to such memory has to meet, so the proof holds for any
@@ -74,12 +74,6 @@ func (a limb) minus(b limb, pad uint64) limb {
 	b.mustFit(pad)
 	padded := a.plus(constant(pad))
 	return limb{do(asm.VPSUBQ, readsMemory, b.vector, padded.vector), padded.max}
-}
-
-// takenFrom returns pad - a.
-func (a limb) takenFrom(pad uint64) limb {
-	a.mustFit(pad)
-	return limb{do(asm.VPSUBQ, readsMemory, a.vector, everyLane(pad)), pad}
 }
 
 // low returns a modulo 2^n.

@@ -16,11 +16,11 @@ func TestCodeThatCouldOverflowIsRefused(t *testing.T) {
 			"a product of a product":    func() { cpu.mul(cpu.mul(small, small), small) },
 			"a square of a loose value": func() { cpu.square(large) },
 			"a factor past 52 bits":     func() { mul52(small, add(small, small)) },
+			"a product past 103 bits":   func() { mulDoubles(small, load(memory, max52)) },
 			"a factor past 32 bits":     func() { small[0].times32(constant(1)) },
 			"a sum past 64 bits":        func() { add(full, full) },
 			"a pad past 64 bits":        func() { sub(small, load(memory, 1<<64-1)) },
 			"a negative difference":     func() { small[0].minus(large[0], tight) },
-			"a negative negation":       func() { large[0].takenFrom(tight) },
 			"a product past 64 bits":    func() { large[0].times64(constant(wrap)) },
 			"a shift past 64 bits":      func() { large[0].shifted(4) },
 			"a multiple that is cut":    func() { cpu.addMultiple(large[0], small[0], wrap) },
@@ -51,7 +51,7 @@ func TestTheCodeForAVX2NeedsNothingMore(t *testing.T) {
 	if len(functions) == 0 {
 		t.Fatal("there is no code for AVX2")
 	}
-	allowed := regexp.MustCompile(`^AVX, AVX2(, MMX\+)?$`)
+	allowed := regexp.MustCompile(`^AVX, AVX2(, FMA3)?(, MMX\+)?$`)
 	for _, f := range functions {
 		if !allowed.Match(f[1]) {
 			t.Errorf("%s needs %s", f[2], f[1])

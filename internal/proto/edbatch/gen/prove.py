@@ -3,12 +3,14 @@
 
 It runs the assembly's text on words that stand for any number in a range. That shows two things.
 
-Ranges: nothing wraps around or is cut by a multiplier, every result keeps the bound that ../kernel.go
-gives its type, and no access leaves the arguments or the frame.
+Ranges: a sum that is used has wrapped around equally often for all inputs, no factor is cut, every result keeps
+the bound that ../kernel.go gives its type, and no access leaves the arguments or the frame.
 
-Formulas: with no wrapping, each word is a polynomial in the inputs and in the quotients that shifts and
+Formulas: so each word is a polynomial in the inputs and in the quotients that shifts and
 multipliers split off. Each of those gets a random value modulo p. If the result is right even so, the
 quotients cancel and it is right for every input, except with a chance below 2^-240.
+
+Doubles: a floating-point result must be exact, or have a fixed exponent, and is then taken to be rounded either way.
 
 Counts and digits are samples. It leaves out hashBlock, and shows only the ranges of reduceElements, whose
 result depends on its quotients.
@@ -49,6 +51,10 @@ class Word(NamedTuple):
     least: int
     most: int
     value: int
+    # If this is set, the word is a double, and the fields above are of its value, which is a multiple of this.
+    grain: int = 0
+    # For a rounded double: the polynomial of a product, and the least and the most by which the double exceeds it.
+    beside: tuple[int, int, int] | None = None
 
 
 def exactly(n: int) -> Word:
@@ -66,6 +72,7 @@ def known(a: Word) -> int:
 
 def times(a: Word, b: Word, bits: int) -> Word:
     require(max(a.most, b.most) < 2**bits, f"a factor may pass {bits} bits")
+    require(min(a.least, b.least) >= 0, "a factor may be negative")
     return Word(a.least * b.least, a.most * b.most, a.value * b.value % P)
 
 
@@ -113,16 +120,84 @@ def times32(a: Word, b: Word) -> Word:
     return times(a, b, 32)
 
 
-# What an instruction does to one lane. The inputs are in the order of Go's assembler.
+def wrapped(a: Word) -> Word:
+    """Returns a modulo 2^64."""
+    excess = a.least >> 64 << 64
+    require(a.most - excess < 2**64, "a word may wrap around")
+    return minus(a, exactly(excess)) if excess else a
+
+
+def as_double(a: Word) -> Word:
+    """Reads a word as a double."""
+    if a.grain:
+        return a
+    a = wrapped(a)
+    exponent = a.least >> 52
+    require(exponent == a.most >> 52 and 1075 <= exponent < 2047, "a double has no fixed exponent, or has a fraction")
+    grain = 2 ** (exponent - 1075)
+    return times(minus(a, exactly(exponent - 1 << 52)), exactly(grain), 1024)._replace(grain=grain)
+
+
+def as_bits(a: Word) -> Word:
+    """Reads a word as an integer, which is right only modulo 2^64."""
+    if not a.grain:
+        return a
+    shift = a.least.bit_length() - 53
+    require(a.least >= 2**52 and a.most < 2 ** (53 + shift), "the bits of a double with no fixed exponent are used")
+    mantissa = Word(a.least >> shift, a.most >> shift, a.value * pow(2, -shift, P) % P)
+    return plus(mantissa, exactly(shift + 1074 << 52))
+
+
+def as_number(a: Word) -> Word:
+    return wrapped(as_bits(a))
+
+
+def unrounded(a: Word, grain: int) -> Word:
+    require(max(-a.least, a.most) <= 2**53 * grain, "a double may be rounded")
+    return a._replace(grain=grain)
+
+
+def double_minus(a: Word, b: Word) -> Word:
+    difference = unrounded(Word(a.least - b.most, a.most - b.least, (a.value - b.value) % P), min(a.grain, b.grain))
+    if a.beside is None:
+        return difference
+    product, least, most = a.beside
+    return difference._replace(beside=(product, least - b.most, most - b.least))
+
+
+def product_plus(x: Word, y: Word, base: Word) -> Word:
+    """Rounds the sum up or down to the grain of base, which must be a power of two and stay its highest bit."""
+    product, grain = times(x, y, 53), base.grain
+    most = -(-product.most // grain)
+    require(known(base) == 2**52 * grain and most < 2**52, "a rounded double has no fixed exponent")
+    rounded = plus(base, times(up_to(most), exactly(grain), 1024))
+    return rounded._replace(grain=grain, beside=(product.value, base.least - grain + 1, base.least + grain - 1))
+
+
+def product_minus(x: Word, y: Word, rounded: Word) -> Word:
+    product = times(x, y, 53)  # below p, so one polynomial means one number
+    if rounded.beside is None or rounded.beside[0] != product.value:
+        raise Flaw("a product is not taken from its own rounding")
+    _, least, most = rounded.beside
+    return unrounded(Word(-most, -least, (product.value - rounded.value) % P), 1)
+
+
+# What an instruction on doubles does to one lane.
+FLOATING: dict[str, Callable[..., Word]] = {
+    "VSUBPD": lambda b, a: double_minus(a, b),
+    "VFMADD231PD": product_plus,
+    "VFMSUB231PD": product_minus,
+}
+
+# What any other instruction does to one lane. The inputs are in the order of Go's assembler.
 LANEWISE: dict[str, Callable[..., Word]] = {
-    "VMOVUPS": lambda a: a,
     "VPADDQ": plus,
     "VPSUBQ": lambda b, a: minus(a, b),
     "VPAND": masked,
     "VPANDQ": masked,
     "VPSRLQ": lambda bits, a: high(a, known(bits)),
     "VPSRLVQ": lambda bits, a: high(a, known(bits)),
-    "VPSLLQ": lambda bits, a: times(a, exactly(2 ** known(bits)), 64),
+    "VPSLLQ": lambda bits, a: times(a, exactly(2 ** known(bits)), 1024),
     "VPMULUDQ": times32,
     "VPMULLQ": lambda a, b: times(a, b, 64),
     "VPABSD": absolute_halves,
@@ -132,7 +207,9 @@ LANEWISE: dict[str, Callable[..., Word]] = {
     "VPMADD52LUQ": lambda x, y, a: plus(a, low(times(x, y, 52), 52)),
     "VPMADD52HUQ": lambda x, y, a: plus(a, high(times(x, y, 52), 52)),
 }
-READS_OUTPUT = {"VPMADD52LUQ", "VPMADD52HUQ", "VPERMI2Q"}
+# These are right modulo 2^64 if their inputs are.
+MODULAR = {"VPADDQ", "VPSUBQ", "VPSLLQ"}
+READS_OUTPUT = {"VPMADD52LUQ", "VPMADD52HUQ", "VPERMI2Q", "VFMADD231PD", "VFMSUB231PD"}
 
 
 def two_pairs(words: list[Word], order: int, bits: int) -> list[Word]:
@@ -205,10 +282,9 @@ class Machine:
         return words
 
     def number(self, operand: str) -> int:
-        return known(self.read(operand, 1)[0])
+        return known(as_number(self.read(operand, 1)[0]))
 
     def write(self, operand: str, words: list[Word]) -> None:
-        require(all(word.least >= 0 and word.most < 2**64 for word in words), "a word may wrap around")
         if "(" not in operand:
             self.registers[re.sub("^Y", "Z", operand)] = words
             return
@@ -269,6 +345,11 @@ class Machine:
             words = self.read(inputs[0], n // 4)
             return [exactly(known(word) >> shift & 0xFFFF) for word in words for shift in (0, 16, 32, 48)]
         vectors = [self.read(operand, n) for operand in inputs]
+        if op == "VMOVUPS":
+            return vectors[0]
+        if op in FLOATING:
+            return list(map(FLOATING[op], *(map(as_double, vector) for vector in vectors)))
+        vectors = [list(map(as_bits if op in MODULAR else as_number, vector)) for vector in vectors]
         if op in LANEWISE:
             return list(map(LANEWISE[op], *vectors))
         require(op in SHUFFLES, "an unknown instruction")
@@ -280,7 +361,7 @@ class Machine:
 
     def residues(self, at: int, count: int, bound: int, stride: int = 1) -> list[int]:
         """Reads numbers whose limbs are stride words apart, and checks their bound."""
-        limbs = [self.load(at + 8 * stride * i, 1)[0] for i in range(count * LIMBS)]
+        limbs = [as_number(self.load(at + 8 * stride * i, 1)[0]) for i in range(count * LIMBS)]
         require(all(limb.most <= bound for limb in limbs), "a result may pass its bound")
         return [
             sum(limbs[first + i].value << 51 * i for i in range(LIMBS)) % P for first in range(0, len(limbs), LIMBS)

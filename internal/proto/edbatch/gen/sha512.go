@@ -2,6 +2,7 @@ package main
 
 import (
 	"math/big"
+	"slices"
 
 	asm "github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
@@ -14,11 +15,6 @@ const (
 	blockWords = 16
 	// textSize is the distance between two lanes' messages. It is also in ../hash.go.
 	textSize = 1280
-
-	// Truth tables for VPTERNLOGQ.
-	xor3     = operand.U8(0x96)
-	choose   = operand.U8(0xca)
-	majority = operand.U8(0xe8)
 )
 
 // roundConstants returns the first 64 fractional bits of the cube roots of the first 80 primes.
@@ -40,14 +36,19 @@ func roundConstants() (out []uint64) {
 	return out
 }
 
-func logic(truth operand.U8, x, y, z *vector) *vector {
-	return do(with(truth, asm.VPTERNLOGQ), overwrites, z, y, x)
+// bitwise is the functions of FIPS 180-4, section 4.1.3.
+type bitwise struct {
+	choose, majority func(x, y, z *vector) *vector
+	// sigma returns the exclusive or of x rotated right by a, rotated by b, and shifted or rotated by c.
+	sigma func(x *vector, a, b, c operand.U8, last motion) *vector
 }
 
-// sigma returns the exclusive or of x rotated by a, rotated by b, and shifted or rotated by c.
-func sigma(x *vector, a, b, c operand.U8, last instruction) *vector {
-	return logic(xor3, do(with(a, asm.VPRORQ), 0, x), do(with(b, asm.VPRORQ), 0, x), do(with(c, last), 0, x))
-}
+type motion bool
+
+const (
+	shift  motion = false
+	rotate motion = true
+)
 
 func wrappingSum(sum *vector, terms ...*vector) *vector {
 	for _, term := range terms {
@@ -57,14 +58,13 @@ func wrappingSum(sum *vector, terms ...*vector) *vector {
 }
 
 func emitHashBlock() {
-	function("hashBlock", "state, text *byte, active uint64", func() {
-		saved, texts := pointer("state", 0), spaced(pointer("text", 0), textSize)
-		active := asm.K()
-		asm.KMOVQ(parameter("active"), active)
+	function("hashBlock", "state, text, active *byte", func() {
+		saved, texts := elements("state"), spaced(pointer("text", textSize), textSize)
+		active := elements("active")
 		constants := table("round_constants", roundConstants()...)
 
 		var w [rounds]*vector
-		bigEndian := do(with(table("byte_swap", 0x0001020304050607, 0x08090a0b0c0d0e0f), asm.VBROADCASTI64X2), 0)
+		bigEndian := loadVector(table("byte_swap", slices.Repeat([]uint64{0x0001020304050607, 0x08090a0b0c0d0e0f}, lanes/2)...))
 		for first := 0; first < blockWords; first += quad {
 			for i, word := range cpu.gather(texts, first*wordSize) {
 				w[first+i] = do(asm.VPSHUFB, 0, bigEndian, word)
@@ -76,17 +76,19 @@ func emitHashBlock() {
 		}
 		for t := range rounds {
 			if t >= blockWords {
-				w[t] = wrappingSum(w[t-16], w[t-7], sigma(w[t-15], 1, 8, 7, asm.VPSRLQ), sigma(w[t-2], 19, 61, 6, asm.VPSRLQ))
+				w[t] = wrappingSum(w[t-16], w[t-7], cpu.sigma(w[t-15], 1, 8, 7, shift), cpu.sigma(w[t-2], 19, 61, 6, shift))
 			}
 			a, b, c, d, e, f, g, h := state[0], state[1], state[2], state[3], state[4], state[5], state[6], state[7]
-			t1 := do(with(constants.Offset(t*wordSize), asm.VPADDQ_BCST), 0, h)
-			t1 = wrappingSum(t1, w[t], logic(choose, e, f, g), sigma(e, 14, 18, 41, asm.VPRORQ))
-			t2 := wrappingSum(logic(majority, a, b, c), sigma(a, 28, 34, 39, asm.VPRORQ))
+			t1 := wrappingSum(h, do(with(constants.Offset(t*wordSize), asm.VPBROADCASTQ), 0), w[t])
+			t1 = wrappingSum(t1, cpu.choose(e, f, g), cpu.sigma(e, 14, 18, 41, rotate))
+			t2 := wrappingSum(cpu.majority(a, b, c), cpu.sigma(a, 28, 34, 39, rotate))
 			state = [8]*vector{wrappingSum(t1, t2), a, b, c, wrappingSum(d, t1), e, f, g}
 		}
+		inUse := cpu.whereNegative(loadVector(active))
 		for i, word := range state {
 			at := saved.Offset(i * limbSize)
-			do(func(in ...operand.Op) { asm.VMOVDQU64(in[0], active, at) }, noOutput, wrappingSum(word, loadVector(at)))
+			old := loadVector(at)
+			storeVector(inUse(wrappingSum(word, old), old), at)
 		}
 	})
 }

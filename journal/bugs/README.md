@@ -410,7 +410,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 ## Keys that leave, and trusted nodes
 
 - [Trusted nodes that lagged drew more callers, and confirmed nothing](lag-draws-callers.md)
-- [Open: an old list seals a returned key for good](old-list-seals-a-returned-key.md)
+- [An old list sealed a returned key for good](old-list-seals-a-returned-key.md)
 - [A block that reused an expired number expired untold](reused-number-expires-untold.md)
 - [Idle keys pushed a removed producer out of the trusted nodes' list](idle-keys-push-out-a-removed-producer.md)
 - [A joiner took a thief's block while it paged the trusted nodes' list](joiner-saves-while-it-pages.md)
@@ -436,7 +436,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A sealed end that no peer had hid the history](sealed-end-without-a-header.md)
 - [Blocks that waited for a full disk were saved after the seal](full-disk-saves-past-a-seal.md)
 - [A key with the same first eight bytes sealed another](namesake-seals-a-key.md)
-- [Open: a thief can relabel a rejected block after the seal](thief-relabels-a-rejected-block.md)
+- [A thief could relabel a rejected block after the seal](thief-relabels-a-rejected-block.md)
 - [A withdrawn seal opened a key that was no producer](withdrawn-seal-opens-a-key.md)
 - [A node that missed a key's return kept its seal](missed-return-keeps-a-seal.md)
 - [A seal that no list had overruled the end that all named](kept-seal-overrules-a-named-end.md)

@@ -1,4 +1,4 @@
-# Open: an old list seals a returned key for good
+# An old list sealed a returned key for good
 
 **Found by** a tester (a model), on real nodes, while it tried to break a fix. `dfdd41a6` does not have it.
 
@@ -8,18 +8,22 @@ A key was sealed at block 5, listed again, had blocks 6 to 10 confirmed, and lef
 
 ## Cause
 
-A seal now outlasts its entries. Trusted nodes [lift one](missed-return-keeps-a-seal.md) only if the node has heard most of them state it. This node had not, so its seal looks like one that only its own operator gave.
+A seal now outlasts its entries. Trusted nodes [lifted one](missed-return-keeps-a-seal.md) only if the node had heard most of them state it. This node had not, so its seal looked like one that only its own operator gave.
 
 ## Fix
 
-None yet. Lifting every such seal would bring back the thief's blocks after a withdrawn entry, which is worse.
+A trusted node that has a seal states it until the key is a producer again, and takes nothing beyond it. So the node also drops a seal that its own lists no longer have if most trusted nodes state none, and hold a block above or beside its highest end.
+Only answers since the node's last change of lists count, and it asks them all for those. With older ones, a node that was cut off while a seal came and its entries went lifted that seal for a thief's block.
 
-Left to try: lift it when most trusted nodes say that the key was a producer after the seal's end, and name a later block that they hold.
+| option | verdict |
+| --- | --- |
+| Lift every seal that most trusted nodes deny | It opens a key for no gain. |
+| Have trusted nodes remember and state each seal that they have lifted | Not built. It is exact, but needs a new stored record and a new answer, and fails once they have lost their disks. |
 
 ## Test
 
-`TestAnOldListSealsNoReturnedKeyForGood`, which is expected to fail.
+`TestAnOldListSealsNoReturnedKeyForGood` failed before. `TestSealStaysAgainstAnswersFromBeforeIt` fails without the rule on old answers. The acceptance script passes, for a new node too.
 
 ## Cost
 
-None.
+A seal that never reached most trusted nodes ends with its entry, if they hold a later block. That block may be a thief's, and is the one that any new node takes. No format changes.

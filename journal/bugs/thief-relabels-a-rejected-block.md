@@ -1,4 +1,4 @@
-# Open: a thief can relabel a rejected block after the seal
+# A thief could relabel a rejected block after the seal
 
 **Found by** a tester (a model), on real nodes, while it tried to break a fix. `dfdd41a6` does not have it.
 
@@ -12,14 +12,22 @@ No hash covers a label, and nothing shows when a header was signed. A sealed his
 
 ## Fix
 
-None yet. The earlier fix stays, since the bug that it ended lost a confirmed block with no attacker.
+The owner's correction has spread before the seal, and the thief's cannot. So a node takes another label for a sealed key's rejected body only once its witnesses list that header:
+two trusted nodes, or most contacts if it reaches none, or one sentry. They are the same that attest an expired fork. When any peer lists such a header, the node asks them.
 
-Left to try: take a new label under a seal only if most trusted nodes hold that header, or else most contacts that held it before the seal.
+| option | verdict |
+| --- | --- |
+| Most trusted nodes | A confirmed correction may be on only two. |
+| As many contacts as confirm a block | A thief with two more nodes has those, and each node that believes them adds one. |
+| The header's age, against the time of the seal | The thief gives the age. |
+| Count a witness that has pruned the number as a yes | A thief would only have to wait for that. |
 
 ## Test
 
-`TestAThiefCannotRelabelARejectedBlockAfterTheSeal`, which is expected to fail.
+`TestAThiefCannotRelabelARejectedBlockAfterTheSeal` failed before. `TestOtherLabelOfARejectedBlockIsFound` holds the other side. The acceptance scripts of both pass.
 
 ## Cost
 
-None.
+Without trusted nodes, a correction that only a minority holds at the seal no longer spreads, as in `dfdd41a6` (`TestOtherLabelThatOnlyAMinorityHoldsSpreadsAfterTheSeal`, expected to fail).
+Nothing that a node can check tells those holders from a thief's nodes. Below a node's base one peer is still enough, since only an archive has those blocks.
+A correction under a seal comes up to a second later, or 30 s while a thief offers labels. A thief can cause one List to each witness in 30 s. No format changes.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -90,14 +89,37 @@ func TestQuotes_AQuestionWithoutPagesGetsTheLists(t *testing.T) {
 }
 
 func TestAnOldListSealsNoReturnedKeyForGood(t *testing.T) {
-	knownbug.Expect(t, "lacks the later block")
+	t.Parallel()
+	for name, bare := range map[string]bool{"with an end": false, "with none": true} {
+		t.Run(name, func(t *testing.T) {
+			a := newAgreeing(t)
+			stale, old := []*node{a.plain, a.trusted[4], a.hidden}, a.seal()
+			if bare {
+				old.Retired = []network.Retired{{Key: a.nodes[0].key, Sealed: true}}
+			}
+			a.give(stale, old)
+			a.run(10 * time.Second)
+			missed := a.nodes[0].publish(100)
+			a.run(5 * time.Second)
+			a.give(a.nodes, a.removal())
+			a.until(time.Minute, "all have the later block", func() bool {
+				return !slices.ContainsFunc(stale, func(n *node) bool { return !n.holds(missed) })
+			})
+		})
+	}
+}
+
+func TestSealStaysAgainstAnswersFromBeforeIt(t *testing.T) {
+	t.Parallel()
 	a := newAgreeing(t)
-	a.give([]*node{a.plain}, a.seal())
-	a.run(10 * time.Second)
-	missed := a.nodes[0].publish(100)
+	a.spread(a.extend(a.history[2], 1, a.nodes)[0])
+	a.give(a.nodes, a.removal())
+	a.run(20 * time.Second)
+	a.isolate(a.plain.index)
+	a.give(a.nodes, a.seal())
 	a.run(5 * time.Second)
 	a.give(a.nodes, a.removal())
-	if a.run(time.Minute); !a.plain.holds(missed) {
-		t.Error("with the newest list, the node still lacks the later block")
+	if a.run(5 * time.Second); a.plain.Store.KeyState(a.nodes[0].key).Phase != store.KeySealed {
+		t.Error("the seal has ended")
 	}
 }

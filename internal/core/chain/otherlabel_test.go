@@ -50,7 +50,7 @@ func TestOtherLabelOfARejectedBlockIsFound(t *testing.T) {
 }
 
 func TestAThiefCannotRelabelARejectedBlockAfterTheSeal(t *testing.T) {
-	knownbug.Expect(t, "takes the thief's label")
+	t.Parallel()
 	w, stolen := rejectingWorld(t, 8)
 	body := w.body(100)
 	stolen.submit(chain.Request{Body: body, Label: "bad"})
@@ -64,5 +64,22 @@ func TestAThiefCannotRelabelARejectedBlockAfterTheSeal(t *testing.T) {
 		if slices.ContainsFunc(n.Store.Headers(stolen.key, 1), func(h *block.Header) bool { return h.Label == "thief" }) {
 			t.Fatalf("node %d takes the thief's label", n.index)
 		}
+	}
+}
+
+func TestOtherLabelThatOnlyAMinorityHoldsSpreadsAfterTheSeal(t *testing.T) {
+	knownbug.Expect(t, "lacks the confirmed label")
+	w, producer := rejectingWorld(t, 12)
+	body := w.body(100)
+	producer.submit(chain.Request{Body: body, Label: "bad"})
+	end := producer.publish(100)
+	w.run(10 * time.Second)
+	w.isolate(0, 1, 2, 3)
+	good := w.confirm(producer.submit(chain.Request{Seq: 1, Body: body, Replace: true}))
+	w.setNetwork(w.nodes, sealingAt(end))
+	w.isolate()
+	w.redial()
+	if w.run(2 * time.Minute); !w.nodes[7].holds(good) {
+		t.Error("the other side lacks the confirmed label")
 	}
 }

@@ -38,10 +38,11 @@ type Agreement struct {
 	// changed is called after a change of Network, or of OnlyQuoted.
 	changed func()
 
-	lists     *network.Network                // as the node was given them
-	entries   map[ident.Key][]network.Retired // of those, or nil until ownEntries needs them
-	statement statement
-	views     []*view // in the order of the list
+	lists      *network.Network // as the node was given them
+	listsSince env.Time
+	entries    map[ident.Key][]network.Retired // of those, or nil until ownEntries needs them
+	statement  statement
+	views      []*view // in the order of the list
 	tally
 
 	// An initial sync waits for the agreement from waitingSince on, or that is Never. It gives up AnswerWait after patientFrom, or after most have last made progress.
@@ -79,6 +80,7 @@ func newAgreement(g ground, changed func()) *Agreement {
 // SetLists takes the node's own lists. It follows trust.Nodes.SetNetwork.
 func (ag *Agreement) SetLists(n *network.Network) {
 	ag.lists, ag.entries, ag.statement.candidates, ag.allStale = n, nil, nil, true
+	ag.listsSince = ag.node.Now()
 	old := ag.views
 	ag.views = nil
 	for _, key := range ag.node.Trust.Listed() {

@@ -186,12 +186,6 @@ func (t *tally) agreesOnSeal(key ident.Key) bool {
 	return slices.Contains(t.facts[key], fact{Retired: network.Retired{Key: key, Sealed: true}})
 }
 
-// missedReturn reports whether the node keeps a seal from before a key was last a producer. Trusted nodes state a seal until then,
-// so it does if most have stated the seal, and now say that the key has left without one. Their leaving the key out shows no return.
-func (ag *Agreement) missedReturn(key ident.Key) bool {
-	return len(ag.facts[key]) > 0 && !ag.agreesOnSeal(key) && !ag.listsSeal(key) && ag.node.Store.KeyState(key).Agreed
-}
-
 // markAll makes every key stale of which something stands or is said.
 func (ag *Agreement) markAll(heard []*view) {
 	ag.allStale = false

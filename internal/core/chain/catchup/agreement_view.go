@@ -23,6 +23,8 @@ type view struct {
 	states map[ident.Key]*keyEntry
 	whole  bool // in this run of the node, the last part of an answer has come, and no part of another since
 	fresh  bool // a last part has come in the present or latest initial sync
+	// wholeAsOf is when the last whole answer was asked for.
+	wholeAsOf env.Time
 	// progressed is when a part before that one last changed a state. learned says that the part in hand has.
 	progressed env.Time
 	learned    bool
@@ -161,7 +163,7 @@ func (ag *Agreement) notePart(v *view) {
 // noteWhole follows the last part of an answer.
 func (ag *Agreement) noteWhole(v *view) {
 	ag.allStale = ag.allStale || !v.whole || !v.fresh
-	v.whole, v.fresh, v.learned, v.pages = true, true, false, 0
+	v.whole, v.fresh, v.learned, v.pages, v.wholeAsOf = true, true, false, 0, v.asked
 	if ag.allStale || len(ag.stale) > 0 {
 		ag.node.ReviewWithin(log.ReviewSoon)
 	}

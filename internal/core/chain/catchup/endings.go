@@ -31,6 +31,7 @@ type Endings struct {
 	evictions map[ident.Key]eviction
 	excluding []*log.Log
 	proving   []*log.Log // those whose proofs have guides
+	polling   []*log.Log // those with labels to ask about
 	// shown is the logs with a header that waits for the seals.
 	shown []*log.Log
 	// reviewed is the time by which keys are sealed. A sleep is known only at the next review, and must seal none.
@@ -40,8 +41,9 @@ type Endings struct {
 // closure is what is known of one such history.
 type closure struct {
 	// end is the highest number that a peer has offered while the key was open.
-	end   uint64
-	proof proof
+	end    uint64
+	proof  proof
+	labels labelPoll
 	// shown is the highest header that peers have shown while seals were awaited.
 	shown *block.Header
 	// beyond is a block above LastTaken, and unnamed a lower one. The log is in Endings.excluding while either is set.
@@ -79,6 +81,7 @@ func (es *Endings) Review() {
 	es.reviewed = now
 	es.reviewShown()
 	es.reviewProofs()
+	es.reviewLabels()
 	es.reviewEvictions()
 }
 

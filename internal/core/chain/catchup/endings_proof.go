@@ -147,25 +147,46 @@ func (es *Endings) named(l *log.Log, h *block.Header) bool {
 	return es.linked(l, p, h) || slices.ContainsFunc(p.read, func(k link) bool { return k.names(h) })
 }
 
+// standing is whether a sealed key's header is taken.
+type standing int
+
+const (
+	notTaken       standing = iota
+	needsWitnesses          // see endings_labels.go
+	taken
+)
+
 // proven reports whether a sealed key's header is taken.
-func (es *Endings) proven(l *log.Log, h *block.Header) bool {
+func (es *Endings) proven(l *log.Log, h *block.Header) bool { return es.standingOf(l, h) == taken }
+
+func (es *Endings) standingOf(l *log.Log, h *block.Header) standing {
 	s := es.node.Store
 	switch {
 	case s.Judged(h):
-		return true // it is held, or was until it was found damaged
+		return taken // it is held, or was until it was found damaged
 	case es.node.Table.BehindSentries() && h.Seq < es.sentriesHoldFrom(l):
-		return true // a sentry fetches those one by one for a stream, and has none of the headers above
+		return taken // a sentry fetches those one by one for a stream, and has none of the headers above
 	case s.FindHeader(l.Key, h.Seq, h.Hash) == nil:
-		return es.named(l, h)
+		if es.named(l, h) {
+			return taken
+		}
+		return notTaken
 	}
 	// No hash covers a label. So a body comes again only as part of another history, or if the node has rejected it under each label so far.
-	accepted := slices.DeleteFunc(s.Headers(l.Key, h.Seq), s.Rejected)
+	held, result := s.Headers(l.Key, h.Seq), notTaken
+	accepted := slices.DeleteFunc(slices.Clone(held), s.Rejected)
+	// Witnesses no longer have what lies below the base.
+	backed := h.Seq < l.Base || slices.Contains(es.closures.Of(l).labels.backed, h.Ref())
 	for k := range es.linksTo(l, es.proofOf(l), h) {
-		if !slices.ContainsFunc(accepted, k.leadsTo) {
-			return true
+		switch {
+		case slices.ContainsFunc(accepted, k.leadsTo):
+		case backed || !slices.ContainsFunc(held, k.leadsTo):
+			return taken
+		default:
+			result = needsWitnesses
 		}
 	}
-	return false
+	return result
 }
 
 // Prove takes one datagram of the headers that a peer has listed, and reports whether the walk has got further.

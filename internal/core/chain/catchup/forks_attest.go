@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -16,8 +15,7 @@ import (
 )
 
 // A peer's record may be of a block that never left its producer, so it stops no reader by itself. The node polls its
-// contacts, and the record is attested once most say that the block was saved, or one of its sentries does.
-// Where it reaches trusted nodes, it goes by two of those instead: two are among a block's confirmations, and one may be hostile.
+// witnesses, and the record is attested once enough of them say that the block was saved.
 
 // pollPauses never end, since the contacts may be cut off, or have yet to ask their own.
 var pollPauses = env.Backoff{First: 2 * time.Second, Last: 15 * time.Minute}
@@ -68,32 +66,14 @@ func (fs *ExpiredForks) pollOf(name wire.Producer) *endPoll {
 
 func (fs *ExpiredForks) beginRound(p *endPoll) {
 	p.pause = pollPauses.Next(p.pause)
-	p.due, p.salt, p.needed = fs.node.Now()+p.pause, fs.node.Env.Rand.Uint64(), quorum.Majority(len(fs.node.Contacts()))
+	p.due, p.salt = fs.node.Now()+p.pause, fs.node.Env.Rand.Uint64()
 	p.awaited, p.saved, p.beside = nil, map[uint64]int{}, map[wire.SavedEnd]int{}
-	asked := slices.Concat(fs.node.Table.Private(), fs.node.Contacts())
-	if fs.node.Table.BehindSentries() {
-		p.needed = 1
-	} else if trusted, listed := fs.trustedPeers(); len(trusted) > 0 {
-		asked, p.needed = trusted, min(2, listed)
-	}
+	var asked []*peer.Peer
+	asked, p.needed = fs.node.Witnesses()
 	for _, to := range asked {
 		p.awaited = append(p.awaited, to.Key)
 		fs.node.Uplink.Send(to, wire.Control, &wire.SavedEnds{Producer: wire.ProducerOf(p.producer), Salt: p.salt})
 	}
-}
-
-// trustedPeers returns the sessions with the other listed nodes, and how many those are. It has the rest dialed for the next round.
-func (fs *ExpiredForks) trustedPeers() (peers []*peer.Peer, listed int) {
-	for _, key := range fs.node.Trust.Listed() {
-		if key == fs.node.Self {
-			continue
-		}
-		listed++
-		if p := fs.node.Trust.Peer(key); p != nil {
-			peers = append(peers, p)
-		}
-	}
-	return peers, listed
 }
 
 // OnSaved answers a poll, or counts an answer.

@@ -34,16 +34,19 @@ func (ws *Wants) SeekOtherLabels() {
 	b := ws.backlogs.Of(l)
 	var numbers []uint64
 	numbers, b.labelsFrom = st.OnlyRejected(l.Key, b.labelsFrom, log.MaxSpans)
-	var spans []wire.Span
-	for _, seq := range numbers {
-		spans = append(spans, wire.Span{First: seq, Last: seq})
-	}
-	if len(spans) == 0 {
+	if len(numbers) == 0 {
 		return
 	}
 	for _, p := range ws.node.Sample(slices.Concat(ws.node.Contacts(), ws.node.Table.Private()), 1, nil) {
-		ws.heads.RequestHeaders(l, p, 0, spans, false)
+		ws.heads.RequestHeaders(l, p, 0, spansOf(numbers), false)
 	}
+}
+
+func spansOf(numbers []uint64) (spans []wire.Span) {
+	for _, seq := range numbers {
+		spans = append(spans, wire.Span{First: seq, Last: seq})
+	}
+	return spans
 }
 
 // relabels reports whether the node holds a header's body under other labels, and has rejected them all.

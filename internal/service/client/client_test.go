@@ -137,10 +137,11 @@ func FuzzVoteEvent(f *testing.F) {
 	f.Add([]byte("aye"), []byte(`{"voter":"00","data":"`))
 	f.Fuzz(func(t *testing.T, data, garbage []byte) {
 		var got larkcast.Vote
-		_ = parseVote(garbage, &got) // must not panic
+		var parser voteParser
+		_ = parser.parse(garbage, &got) // must not panic
 		want := larkcast.Vote{Voter: sha256.Sum256(data), Data: append([]byte{0}, data...), Time: time.UnixMicro(int64(len(garbage))).UTC(), Late: len(data)%2 == 1}
 		event, _ := json.Marshal(want)
-		err := parseVote(event, &got)
+		err := parser.parse(event, &got)
 		if err != nil || got.Voter != want.Voter || !slices.Equal(got.Data, want.Data) || !got.Time.Equal(want.Time) || got.Late != want.Late {
 			t.Fatalf("%s gave %+v, %v", event, got, err)
 		}

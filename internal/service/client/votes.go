@@ -1,19 +1,15 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"encoding/hex"
 	"encoding/json"
-	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/segmentio/asm/base64"
 
 	"github.com/larkcast/larkcast"
 )
@@ -53,6 +49,15 @@ func (q VoteQuery) path() string {
 // further vote can pass unseen, and missed with each report of votes that the stream goes without. Those two may be nil.
 // A vote's bytes are valid only during the call.
 func (c *Client) Votes(ctx context.Context, query VoteQuery, opened func(), each func(larkcast.Vote), missed func(larkcast.MissedVotes)) error {
+	return c.VoteBatches(ctx, query, opened, func(votes []larkcast.Vote) {
+		for i := range votes {
+			each(votes[i])
+		}
+	}, missed)
+}
+
+// VoteBatches is Votes with one call for the votes that have come together. None waits for another to come.
+func (c *Client) VoteBatches(ctx context.Context, query VoteQuery, opened func(), each func([]larkcast.Vote), missed func(larkcast.MissedVotes)) error {
 	answer, err := c.open(ctx, http.MethodGet, query.path(), nil)
 	if err != nil {
 		return err
@@ -60,58 +65,45 @@ func (c *Client) Votes(ctx context.Context, query VoteQuery, opened func(), each
 	if opened != nil {
 		opened()
 	}
-	var vote larkcast.Vote
+	var (
+		parser voteParser
+		batch  []larkcast.Vote
+	)
+	flush := func() {
+		if len(batch) > 0 {
+			each(batch)
+			batch = batch[:0]
+		}
+	}
+	defer flush()
+	answer.Body = announcedReads{answer.Body, flush}
 	return drain(ctx, answer, func(name string, data []byte) error {
 		switch {
 		case name == "vote":
-			if err := parseVote(data, &vote); err != nil {
+			more := slices.Grow(batch, 1)[:len(batch)+1] // which keeps the memory of an earlier vote's data
+			if err := parser.parse(data, &more[len(batch)]); err != nil {
 				return err
 			}
-			each(vote)
+			batch = more
 		case name == "missed" && missed != nil:
 			var report larkcast.MissedVotes
 			if err := json.Unmarshal(data, &report); err != nil {
 				return err
 			}
+			flush()
 			missed(report)
 		}
 		return nil
 	})
 }
 
-// parseVote reads a vote event, into the memory that vote has.
-func parseVote(event []byte, vote *larkcast.Vote) error {
-	*vote = larkcast.Vote{Data: vote.Data[:0]}
-	if parsePlainVote(event, vote) {
-		return nil
-	}
-	*vote = larkcast.Vote{}
-	if err := json.Unmarshal(event, vote); err != nil || len(vote.Data) > 0 {
-		return err
-	}
-	return errors.New("a vote event has no data")
+// announcedReads makes a call before each read, which may block.
+type announcedReads struct {
+	io.ReadCloser
+	before func()
 }
 
-// parsePlainVote reads an event without a signature, if it is spelt as this release does. There are thousands
-// a second, and encoding/json would take most of a reader's time.
-func parsePlainVote(event []byte, vote *larkcast.Vote) bool {
-	var values [4][]byte
-	for i, before := range [...]string{`{"voter":"`, `,"data":"`, `,"id":"`, `,"time":"`} {
-		rest, found := bytes.CutPrefix(event, []byte(before))
-		if !found {
-			return false
-		}
-		values[i], event, _ = bytes.Cut(rest, []byte(`"`))
-	}
-	voter, data, id, at := values[0], values[1], values[2], values[3]
-	vote.Late = string(event) == `,"late":true}`
-	if !vote.Late && string(event) != "}" || len(voter) != 2*len(vote.Voter) || len(id) != 2*len(vote.ID) {
-		return false
-	}
-	_, badVoter := hex.Decode(vote.Voter[:], voter)
-	_, badID := hex.Decode(vote.ID[:], id)
-	vote.Data = slices.Grow(vote.Data, len(data))[:len(data)]
-	size, badData := base64.StdEncoding.Decode(vote.Data, data)
-	vote.Data = vote.Data[:size]
-	return errors.Join(badVoter, badID, badData, vote.Time.UnmarshalText(at)) == nil
+func (r announcedReads) Read(b []byte) (int, error) {
+	r.before()
+	return r.ReadCloser.Read(b)
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/host/rawio"
 	"github.com/larkcast/larkcast/internal/lab/run"
 )
 
@@ -97,7 +98,7 @@ func (f *spanFlags) resolve(ctx context.Context, out string) (span *run.Span, er
 type nodeCommand struct{}
 
 // Run serves until the lab goes.
-func (nodeCommand) Run(ctx context.Context) error { return run.Serve(ctx, os.Stdin, os.Stdout) }
+func (nodeCommand) Run(ctx context.Context) error { return run.Serve(ctx, os.Stdin, rawio.OwnStdout()) }
 
 // sweepCommand is the process that clears up after a lab that was killed.
 type sweepCommand struct {

@@ -1,7 +1,10 @@
 package rawio_test
 
 import (
+	"bytes"
+	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -25,4 +28,20 @@ func TestAConnKeepsTheContractOfPackageNet(t *testing.T) {
 		}
 		return rawio.Conn(a), rawio.Conn(b), func() { a.Close(); b.Close() }, nil
 	})
+}
+
+func TestAPipeCarriesMoreThanItHolds(t *testing.T) {
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	sent := bytes.Repeat([]byte("report "), 1<<17)
+	go func() {
+		defer w.Close()
+		_, _ = rawio.Pipe(w).Write(sent) // the reader finds what is missing
+	}()
+	if got, err := io.ReadAll(rawio.Pipe(r)); err != nil || !bytes.Equal(got, sent) {
+		t.Fatalf("read %d of %d bytes: %v", len(got), len(sent), err)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/service/daemon"
 )
 
 const (
@@ -33,6 +34,7 @@ func (l *Lab) Run(ctx context.Context) (*record.Record, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(errStopped)
 	l.tasks.Go(func() { l.showProgress(ctx) })
+	daemon.RelaxTimers()
 	threads := newThreads(runtime.NumCPU(), len(l.members))
 	runtime.GOMAXPROCS(threads.count)
 	from := -plan.Forever

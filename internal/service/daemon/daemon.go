@@ -61,7 +61,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	queue := logqueue.New(cmp.Or(c.Node.Logger, slog.New(slog.DiscardHandler)).Handler())
 	defer queue.Flush()
 	c.Node.Logger = slog.New(queue)
-	relaxTimers()
+	RelaxTimers()
 	if c.Processors > 0 { // the process is nothing but a node
 		useHugePages()
 	}

@@ -8,6 +8,6 @@ __attribute__((constructor)) static void relax_timers(void) { prctl(PR_SET_TIMER
 */
 import "C"
 
-// relaxTimers has nothing left to do. A program with cgo cannot make a system call on the runtime's threads,
+// RelaxTimers has nothing left to do. A program with cgo cannot make a system call on the runtime's threads,
 // so the constructor above runs before there are any, and they inherit its setting.
-func relaxTimers() {}
+func RelaxTimers() {}

@@ -10,8 +10,8 @@ import (
 // timerSlack is how late the kernel may end a thread's sleep. The core's own timer is not subject to it.
 const timerSlack = time.Millisecond
 
-// relaxTimers is for the Go runtime's monitor thread, which after every system call that may block
+// RelaxTimers is for the Go runtime's monitor thread, which after every system call that may block
 // takes up to fifty naps of 20 µs.
-func relaxTimers() {
+func RelaxTimers() {
 	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }

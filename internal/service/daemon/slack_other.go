@@ -2,4 +2,5 @@
 
 package daemon
 
-func relaxTimers() {}
+// RelaxTimers does nothing here.
+func RelaxTimers() {}

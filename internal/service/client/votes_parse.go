@@ -2,15 +2,13 @@ package client
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"slices"
 	"time"
 
-	"github.com/segmentio/asm/base64"
-
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/service/digits"
 )
 
 // voteParser reads vote events. There are thousands a second, and encoding/json would take most of a reader's time.
@@ -35,61 +33,47 @@ func (p *voteParser) parse(event []byte, vote *larkcast.Vote) error {
 	return errors.New("a vote event has no data")
 }
 
-// parsePlain reads an event without a signature, if it is spelt as this release does.
+// The parts of an event without a signature, as this release spells it.
+const (
+	beforeVoter, beforeData, beforeID, beforeTime = `{"voter":"`, `","data":"`, `","id":"`, `","time":"`
+	timelyEnd, lateEnd                            = `"}`, `","late":true}`
+	hexSize                                       = 64
+)
+
+// parsePlain reads an event that has just those parts.
 func (p *voteParser) parsePlain(event []byte, vote *larkcast.Vote) bool {
-	event, ok := cutHex(event, `{"voter":"`, (*[32]byte)(&vote.Voter))
+	voter, event, ok := cutHex(event, beforeVoter, beforeData)
 	if !ok {
 		return false
 	}
-	data, event, ok := cutText(event, `","data":"`)
+	data, event := cutAtQuote(event)
+	id, event, ok := cutHex(event, beforeID, beforeTime)
 	if !ok {
 		return false
 	}
-	if event, ok = cutHex(event, `","id":"`, (*[32]byte)(&vote.ID)); !ok {
+	at, event := cutAtQuote(event)
+	if vote.Late = string(event) == lateEnd; !vote.Late && string(event) != timelyEnd {
 		return false
 	}
-	at, event, ok := cutText(event, `","time":"`)
-	if vote.Late = string(event) == `","late":true}`; !ok || !vote.Late && string(event) != `"}` {
-		return false
-	}
-	vote.Data = slices.Grow(vote.Data, len(data))[:len(data)]
-	size, err := base64.StdEncoding.Decode(vote.Data, data)
-	vote.Data = vote.Data[:size]
+	var err error
+	vote.Data, err = digits.AppendParsedBase64(vote.Data, data)
 	vote.Time, ok = p.parseTime(at)
-	return ok && err == nil
+	return ok && err == nil && digits.ParseHex((*[32]byte)(&vote.Voter), voter) && digits.ParseHex((*[32]byte)(&vote.ID), id)
 }
 
-// cutText returns what stands between a prefix and the next quotation mark, and the rest from that mark on.
-func cutText(text []byte, prefix string) (value, rest []byte, ok bool) {
-	if len(text) < len(prefix) || string(text[:len(prefix)]) != prefix {
+// cutHex returns the digits of a key or a hash that stand between two parts, and what follows.
+func cutHex(text []byte, before, after string) (value *[hexSize]byte, rest []byte, ok bool) {
+	end := len(before) + hexSize + len(after)
+	if len(text) < end || string(text[:len(before)]) != before || string(text[end-len(after):end]) != after {
 		return nil, nil, false
 	}
-	text = text[len(prefix):]
-	end := bytes.IndexByte(text, '"')
-	if end < 0 {
-		return nil, nil, false
-	}
-	return text[:end], text[end:], true
+	return (*[hexSize]byte)(text[len(before):]), text[end:], true
 }
 
-// cutHex is cutText for a key or a hash in lower case. It decodes eight digits at a time.
-func cutHex(text []byte, prefix string, into *[32]byte) (rest []byte, ok bool) {
-	const each = 0x0101010101010101 // multiplies a number into all eight bytes
-	value, rest, ok := cutText(text, prefix)
-	if !ok || len(value) != 2*len(into) {
-		return nil, false
-	}
-	var wrong uint64
-	for i := 0; i < len(into); i += 4 {
-		digits := binary.BigEndian.Uint64(value[2*i:])
-		n := (digits&(0x0f*each) + digits>>6&each*9) & (0x0f * each)
-		letters := (n + 6*each) >> 4 & each // 1 where a nibble is 10 or more
-		wrong |= digits ^ (n + '0'*each + letters*('a'-'0'-10))
-		n = (n | n>>4) & 0x00ff00ff00ff00ff
-		n = (n | n>>8) & 0x0000ffff0000ffff
-		binary.BigEndian.PutUint32(into[i:], uint32(n|n>>16))
-	}
-	return rest, wrong == 0
+// cutAtQuote splits a text before its first quotation mark. If it has none, all is the rest.
+func cutAtQuote(text []byte) (value, rest []byte) {
+	end := max(0, bytes.IndexByte(text, '"'))
+	return text[:end], text[end:]
 }
 
 // parseTime reads a time in UTC. It works out the date only when the second changes.

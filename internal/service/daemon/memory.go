@@ -10,9 +10,9 @@ import (
 // Memory is what a node's Go runtime keeps within by default. With the program itself that is under 512 MB.
 const Memory = 400 << 20
 
-// roomForABlock is the least room for garbage that each held block earns. The store's index takes two thirds of that for it,
-// and the runtime counts its own tables and half-used pages against the limit. Less saves memory and costs CPU.
-const roomForABlock = 750
+// The store's index earns room for garbage: pointerRoom times the bytes that the collector has to look into, up to
+// roomForABlock for each held block. The runtime counts its own tables and half-used pages against that. Less saves memory and costs CPU.
+const pointerRoom, roomForABlock = 1.6, 750
 
 // A start looks at its memory every startWatchEvery. A block then takes about startBytesOfABlock, with the files that are being read.
 const startWatchEvery, startBytesOfABlock = 50 * time.Millisecond, 1000
@@ -29,14 +29,15 @@ var gcPercent = sync.OnceValue(func() int64 {
 // top of its need, so that it does not collect all the time. With 0 it does nothing.
 // The bytes in the pool of transactions get only an eighth on top for garbage.
 //
-// Unlike bodies, the index of the held blocks is all pointers, which each collection follows. So the room for garbage
-// grows with it, or a block would cost more the more there are. See journal/collector-and-index.md.
+// Unlike bodies, the part of the store's index that is not packed is all pointers, which each collection follows. So the room
+// for garbage grows with it, or a block would cost more the more there are. See journal/collector-and-index.md.
 func limitMemory(least, pool int64, blocks int) {
 	if least == 0 {
 		return
 	}
 	need := inUse()
-	debug.SetMemoryLimit(max(memoryLimit(least, need), need+int64(blocks)*roomForABlock))
+	room := min(int64(blocks)*roomForABlock, int64(pointerRoom*float64(scanned())))
+	debug.SetMemoryLimit(max(memoryLimit(least, need), need+room))
 	if need > 0 && gcPercent() > 0 {
 		debug.SetGCPercent(int(gcPercent() * (need - min(need, pool)*7/8) / need))
 	}
@@ -47,6 +48,13 @@ func inUse() int64 {
 	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(used)
 	return int64(used[0].Value.Uint64() + used[1].Value.Uint64())
+}
+
+// scanned returns the bytes of the heap that a collection looks into.
+func scanned() uint64 {
+	heap := []metrics.Sample{{Name: "/gc/scan/heap:bytes"}}
+	metrics.Read(heap)
+	return heap[0].Value.Uint64()
 }
 
 // limitMemoryOfStart has the limit follow a start that reads the store, until its result is called. An index that outgrows

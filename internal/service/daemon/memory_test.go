@@ -33,11 +33,11 @@ func TestMemoryLimitFollowsAStart(t *testing.T) {
 	const least = 64 << 20
 	synctest.Test(t, func(t *testing.T) {
 		defer limitMemoryOfStart(least)()
-		index := make([]byte, 2*least)
+		index := make([]*byte, 2*least/8)
 		runtime.GC()
 		time.Sleep(2 * startWatchEvery)
 		if limit := debug.SetMemoryLimit(-1); limit < 3*least {
-			t.Errorf("with %d MiB in use, the limit is %d MiB", len(index)>>20, limit>>20)
+			t.Errorf("with %d MiB in use, the limit is %d MiB", 2*least>>20, limit>>20)
 		}
 		runtime.KeepAlive(index)
 	})
@@ -52,15 +52,27 @@ func TestGarbageAloneTakesNoNodeOverItsStatedMemory(t *testing.T) {
 	}
 }
 
-// Each collection follows the whole index, so a block costs the same only while the garbage between two grows with it.
+func TestAPackedIndexEarnsLittleRoomForGarbage(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	defer debug.FreeOSMemory()
+	const least = 64 << 20
+	index := make([]byte, 2*least)
+	runtime.GC()
+	if limitMemory(least, 0, len(index)/280); debug.SetMemoryLimit(-1) > 3*least {
+		t.Errorf("with %d MiB in use, the limit is %d MiB", len(index)>>20, debug.SetMemoryLimit(-1)>>20)
+	}
+	runtime.KeepAlive(index)
+}
+
+// Each collection follows all loose entries of the index, so a block costs the same only while the garbage between two grows with it.
 func TestTheRoomForGarbageGrowsWithTheIndex(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	const least, step = 64 << 20, 100_000
-	var index []*[480]byte
+	var index []*[480 / 8]*byte
 	for range 3 {
 		for range step {
-			index = append(index, new([480]byte))
+			index = append(index, new([480 / 8]*byte))
 		}
 		runtime.GC()
 		limitMemory(least, 0, len(index))

@@ -79,7 +79,7 @@ func (b *Book) settleAtStart() {
 	b.lock()
 	defer b.unlock()
 	for _, l := range b.keys {
-		for e := range l.all {
+		for e := range l.all() {
 			if e.unsaved {
 				made := func(h *block.Header) bool { return ContentOf(h) == e.Content && b.store.MadeHere(h) }
 				b.conclude(e, slices.ContainsFunc(b.store.Headers(e.Producer, e.seq), made))

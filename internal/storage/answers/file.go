@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"iter"
 	"os"
 	"slices"
 	"sync"
@@ -270,24 +271,28 @@ func (b *Book) rewrite() error {
 	return durable.ReplaceFrom(b.file.path, func(w io.Writer) error { return b.writeAll(w, all) })
 }
 
-// retained returns a copy of those entries, and takes them to be all that the file has.
-func (b *Book) retained() (all []entry) {
+// retained returns those entries as they are now, and takes them to be all that the file has. They can be read without the lock.
+func (b *Book) retained() (all []iter.Seq[entry]) {
+	b.file.kept = 0
 	for _, l := range b.keys {
 		l.removeIf(b.expired)
-		all = slices.Grow(all, len(l.slots)+1)
 		if b.recent(l.unseen.made) {
-			all = append(all, l.unseen)
+			all = append(all, slices.Values([]entry{l.unseen}))
+			b.file.kept++
 		}
-		all = slices.AppendSeq(all, l.all)
+		all = append(all, l.all())
+		b.file.kept += len(l.slots)
 	}
-	b.file.kept, b.file.lines = len(all), len(all)
+	b.file.lines = b.file.kept
 	return all
 }
 
-func (b *Book) writeAll(w io.Writer, all []entry) error {
+func (b *Book) writeAll(w io.Writer, all []iter.Seq[entry]) error {
 	out := bufio.NewWriter(w)
-	for i := range all {
-		_, _ = out.Write(b.sealed(&all[i])) // Flush returns the error
+	for _, entries := range all {
+		for e := range entries {
+			_, _ = out.Write(b.sealed(&e)) // Flush returns the error
+		}
 	}
 	return out.Flush()
 }

@@ -16,9 +16,9 @@ func liveHeap() int64 {
 	return int64(stats.HeapAlloc)
 }
 
-// A retained block may cost 500 bytes of heap, of which a replica needs 413.
+// A retained block may cost 420 bytes of heap, of which a replica needs 300.
 func TestAnEntryFitsInWhatARetainedBlockMayCost(t *testing.T) {
-	const blocks, allowed = 40_000, 500 - 413
+	const blocks, allowed = 40_000, 420 - 300
 	s, chain := newShelf(t), st.Chain(key, blocks)
 	must(t, errors.Join(s.store.SaveAll(chain, 0)...))
 	l, before := s.ledgerOf(key), liveHeap()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -25,11 +26,6 @@ type Content struct {
 
 // ContentOf returns the content of a block.
 func ContentOf(h *block.Header) Content { return Content{h.Producer, h.Hash, h.Label} }
-
-// header returns a stand-in for that of a block with this content.
-func (c Content) header(seq uint64) block.Header {
-	return block.Header{Producer: c.Producer, Seq: seq, Hash: c.Hash, Label: c.Label}
-}
 
 // entry is one content at one number. It is made before the block is signed, so the block may not exist.
 type entry struct {
@@ -112,17 +108,17 @@ func (t trait) firstBytes(s *slot) uint64 {
 	case madeElsewhere:
 		return 0
 	default:
-		return binary.BigEndian.Uint64(s.Hash[:])
+		return binary.BigEndian.Uint64(s.hash[:])
 	}
 }
 
 func byContent(a, b *slot) int {
-	return cmp.Or(bytes.Compare(a.Hash[:], b.Hash[:]), cmp.Compare(a.Label, b.Label))
+	return cmp.Or(bytes.Compare(a.hash[:], b.hash[:]), cmp.Compare(a.label, b.label))
 }
 
 func byNumber(a, b *slot) int {
-	if a.Seq != b.Seq {
-		return cmp.Compare(a.Seq, b.Seq)
+	if a.seq != b.seq {
+		return cmp.Compare(a.seq, b.seq)
 	}
 	return byContent(a, b)
 }
@@ -132,7 +128,7 @@ func byNumber(a, b *slot) int {
 //
 // Invariant: each slot is in the index of each of its entry's traits, and in no other.
 type ledger struct {
-	store *store.Store
+	key   ident.Key
 	slots []*slot // byNumber
 	index [traitCount]*btree.BTreeG[*slot]
 
@@ -144,8 +140,8 @@ type ledger struct {
 	unsettled []unsettled    // in order
 }
 
-func newLedger(blocks *store.Store) *ledger {
-	l := &ledger{store: blocks}
+func newLedger(key ident.Key) *ledger {
+	l := &ledger{key: key}
 	for t := range traitCount {
 		less := func(a, b *slot) bool { return t.order(a, b) < 0 }
 		l.index[t] = btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})
@@ -154,35 +150,37 @@ func newLedger(blocks *store.Store) *ledger {
 }
 
 func (l *ledger) search(c Content, seq uint64) (int, bool) {
-	header := c.header(seq)
-	wanted := slot{Header: &header}
+	wanted := slot{label: c.Label, hash: c.Hash, seq: seq}
 	return sort.Find(len(l.slots), func(i int) int { return byNumber(&wanted, l.slots[i]) })
 }
 
 // find returns a copy of an entry, or a blank one with that content and number.
 func (l *ledger) find(c Content, seq uint64) (entry, bool) {
 	if i, found := l.search(c, seq); found {
-		return l.slots[i].entry(), true
+		return l.entryOf(l.slots[i]), true
 	}
 	return entry{Content: c, seq: seq}, false
 }
 
 // all yields copies of the entries that there were at the call, by number.
-func (l *ledger) all(yield func(entry) bool) {
-	for _, s := range slices.Clone(l.slots) {
-		if !yield(s.entry()) {
-			return
+func (l *ledger) all() iter.Seq[entry] {
+	slots := slices.Clone(l.slots)
+	return func(yield func(entry) bool) {
+		for _, s := range slots {
+			if !yield(l.entryOf(s)) {
+				return
+			}
 		}
 	}
 }
 
 // last returns the number of the highest entry that a query picks and that passes a test, or zero.
 func (l *ledger) last(q query, test func(entry) bool) (seq uint64) {
-	top := &slot{Header: new(q.header(math.MaxUint64)), request: q.id}
+	top := &slot{label: q.Label, hash: q.Hash, seq: math.MaxUint64, request: q.id}
 	l.index[q.trait].Descend(top, func(s *slot) bool {
 		picked := q.trait.compare(s, top) == 0
-		if picked && test(s.entry()) {
-			seq = s.Seq
+		if picked && test(l.entryOf(s)) {
+			seq = s.seq
 		}
 		return picked && seq == 0
 	})
@@ -202,11 +200,7 @@ func (l *ledger) put(e entry) {
 
 // place is put without the indexes.
 func (l *ledger) place(e entry) *slot {
-	header := l.store.FindHeader(e.Producer, e.seq, e.Hash)
-	if header == nil || header.Label != e.Label {
-		header = new(e.header(e.seq))
-	}
-	s := e.slot(header)
+	s := e.slot()
 	if i, found := l.search(e.Content, e.seq); found {
 		l.slots[i] = s
 	} else {
@@ -219,7 +213,7 @@ func (l *ledger) place(e entry) *slot {
 }
 
 // buildIndexes follows the placing of all entries at a start. It sorts by the first bytes of what each index goes by,
-// since a comparison that follows two slots to their headers misses the processor's cache.
+// since a comparison that follows the pointers to two slots misses the processor's cache.
 func (l *ledger) buildIndexes() {
 	type keyed struct {
 		first uint64
@@ -229,7 +223,7 @@ func (l *ledger) buildIndexes() {
 	for t := range traitCount {
 		sorted = sorted[:0]
 		for _, s := range l.slots {
-			if e := s.entry(); e.traits()[t] {
+			if e := l.entryOf(s); e.traits()[t] {
 				sorted = append(sorted, keyed{t.firstBytes(s), s})
 			}
 		}
@@ -250,7 +244,7 @@ func (l *ledger) remove(c Content, seq uint64) {
 	if !found {
 		return
 	}
-	e := l.slots[i].entry()
+	e := l.entryOf(l.slots[i])
 	for t, has := range e.traits() {
 		if has {
 			l.index[t].Delete(l.slots[i])
@@ -264,7 +258,7 @@ func (l *ledger) remove(c Content, seq uint64) {
 }
 
 func (l *ledger) removeIf(test func(entry) bool) {
-	for e := range l.all {
+	for e := range l.all() {
 		if test(e) {
 			l.remove(e.Content, e.seq)
 		}

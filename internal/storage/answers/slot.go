@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 // requestSum is the start of the SHA-256 of a request's ID, or zero if it has none.
@@ -18,9 +18,11 @@ func sumOf(id string) requestSum {
 	return requestSum(sum[:])
 }
 
-// slot is an entry as a ledger keeps it, in 32 bytes. It shares the store's header once the block is saved.
+// slot is an entry as its key's ledger keeps it, in 80 bytes. It never changes.
 type slot struct {
-	*block.Header
+	label   string
+	hash    ident.Hash
+	seq     uint64
 	made    time.Duration
 	request requestSum
 	flags   uint8 // a bit for each of the entry's
@@ -30,9 +32,8 @@ func (e *entry) flags() [6]*bool {
 	return [...]*bool{&e.witnessed, &e.elsewhere, &e.unsaved, &e.aboveHole, &e.confirmed, &e.returned}
 }
 
-// slot packs an entry with a header of its content and number.
-func (e *entry) slot(h *block.Header) *slot {
-	s := &slot{Header: h, made: e.made, request: e.request}
+func (e *entry) slot() *slot {
+	s := &slot{label: e.Label, hash: e.Hash, seq: e.seq, made: e.made, request: e.request}
 	for i, flag := range e.flags() {
 		if *flag {
 			s.flags |= 1 << i
@@ -41,8 +42,8 @@ func (e *entry) slot(h *block.Header) *slot {
 	return s
 }
 
-func (s *slot) entry() entry {
-	e := entry{Content: ContentOf(s.Header), seq: s.Seq, made: s.made, request: s.request}
+func (l *ledger) entryOf(s *slot) entry {
+	e := entry{Content: Content{l.key, s.hash, s.label}, seq: s.seq, made: s.made, request: s.request}
 	for i, flag := range e.flags() {
 		*flag = s.flags&(1<<i) != 0
 	}

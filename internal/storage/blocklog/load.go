@@ -16,10 +16,8 @@ type unread struct {
 	blind bool
 }
 
-// Found is what a Load has found, and no earlier one had.
+// Found is what a Load has found, and no earlier one had, apart from the records.
 type Found struct {
-	Records []*Record
-	Damaged []*Record // those of them whose bodies do not read back
 	// Torn are the headers at the ends of segments whose bodies are not whole, and whose saves may never have ended.
 	Torn    []*block.Header
 	Dropped int64 // bytes that belong to no record that counts
@@ -30,22 +28,33 @@ type Found struct {
 	Absent bool
 }
 
-// Load reads the segments that are unread, and notes the sizes that their files have now.
-func (l *Log) Load(files map[string]int64) (found Found, err error) {
+// loaded is the records of one segment that no earlier Load had found.
+type loaded struct {
+	records []*Record
+	damaged []*Record // those of them whose bodies do not read back
+}
+
+// Load reads the segments that are unread, and notes the sizes that their files have now. It gives take the new records of
+// one segment at a time, so that they are never all in memory.
+func (l *Log) Load(files map[string]int64, take func(records, damaged []*Record)) (found Found, err error) {
 	for _, g := range l.segments {
+		var got loaded
 		if g.unread != nil && files != nil {
-			err = errors.Join(err, l.loadSegment(g, files, &found))
+			err = errors.Join(err, l.loadSegment(g, files, &found, &got))
 		}
 		if g.unread != nil {
 			found.Unread, found.Blind = append(found.Unread, g.file(segmentSuffix)), found.Blind || g.unread.blind
 		}
 		l.resize(g, g.Size, files[g.file(segmentSuffix)])
 		found.Absent = found.Absent || g.absent > 0
+		if len(got.records) > 0 {
+			take(got.records, got.damaged)
+		}
 	}
 	return found, err
 }
 
-func (l *Log) loadSegment(g *Segment, files map[string]int64, found *Found) (err error) {
+func (l *Log) loadSegment(g *Segment, files map[string]int64, found *Found, got *loaded) (err error) {
 	size, exists := files[g.file(segmentSuffix)]
 	table, tableErr := vfs.ReadFile(l.fs, files, g.file(tableSuffix))
 	records, sealed := parseTable(table)
@@ -83,10 +92,10 @@ func (l *Log) loadSegment(g *Segment, files map[string]int64, found *Found) (err
 	for _, rec := range records {
 		if rec.Segment = g; !g.unread.loaded[rec.Offset] {
 			g.unread.loaded[rec.Offset] = true
-			found.Records = append(found.Records, rec)
+			got.records = append(got.records, rec)
 		}
 	}
-	found.Damaged = append(found.Damaged, r.damaged...)
+	got.damaged = r.damaged
 	l.resize(g, max(g.Size, size, endOf(records)), size)
 	g.unread.blind, g.Vanished = !trusted, size == 0
 	if incomplete {

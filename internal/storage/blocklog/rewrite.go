@@ -35,7 +35,7 @@ func (l *Log) Rewrite(g *Segment) (*Rewrite, error) {
 
 // Append copies a block, and changes its record to the copy's. Blocks must keep their order: see describes.
 func (w *Rewrite) Append(r *Record, body []byte) error {
-	r.Segment, r.Offset, r.synced = w.new, w.new.Size, uint32(w.new.Size)
+	r.Segment, r.Offset, r.synced, r.secret = w.new, w.new.Size, uint32(w.new.Size), w.log.secret
 	w.records, w.new.Size = append(w.records, r), r.end()
 	return r.write(w.file, body)
 }

@@ -22,7 +22,7 @@ func (m Mark) Proven(at Position, history History, network Network) Mark {
 			if i := proof.search(b.Seq); i < len(proof.blocks) && proof.blocks[i].Folded {
 				b = proof.blocks[i].Block
 			}
-			return proof.find(b.Seq, func(held *verdict) bool { return held.Header == b.Header && !held.owed() }) != nil
+			return proof.find(b.Seq, func(held *verdict) bool { return held.SameBlock(b.Header) && !held.owed() }) != nil
 		}
 	})
 }
@@ -59,7 +59,7 @@ func (m Mark) through(at Position, history History, network Network, before func
 		return Mark{Position: at}
 	}
 	had := before(r.view, last.Block)
-	r.takeAll(network, func(b Block) bool { return b == last.Block || b.Seq < at.Seq && had(b) })
+	r.takeAll(network, func(b Block) bool { return b.Seq == at.Seq && b.SameBlock(last.Header) || b.Seq < at.Seq && had(b) })
 	// The reader took some version of each number that it passed, also where the node cannot say which.
 	next := m.Seq + 1
 	for _, b := range r.view.between(next, at.Seq) {

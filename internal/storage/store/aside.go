@@ -50,13 +50,15 @@ func (s *Store) setAside(e *entry, why fault) (done bool) {
 	defer s.moving.RUnlock()
 	s.update(func() {
 		h := s.index.of(e.Header.Producer)
-		if done = h.find(e.Header) == e; !done {
+		s.index.loosen(h, e.Header.Seq, e.Header.Seq+1)
+		held := h.find(e.Header)
+		if done = e.sameRecord(held); !done {
 			return
 		}
-		h.delete(e)
-		s.index.release(h, e)
+		h.delete(held)
+		s.index.release(h, held)
 		s.index.touch(h)
-		s.index.reportAside(h, e, why)
+		s.index.reportAside(h, held, why)
 		s.stats.DamagedBlocks++
 	})
 	return done

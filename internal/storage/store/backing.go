@@ -173,7 +173,7 @@ func (s *Store) SavedWhileListed(producer ident.Key) (all, cutOff uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := s.index.of(producer)
-	if !h.hasLeft() || len(h.entries) == 0 {
+	if !h.hasLeft() || h.entries.empty() {
 		return 0, 0
 	}
 	noticed := h.departure.Left
@@ -189,13 +189,7 @@ type watermark struct {
 // at walks the history only if the time differs from the last one.
 func (w *watermark) at(h *history, clock time.Duration) uint64 {
 	if w.clock != clock {
-		*w = watermark{clock: clock}
-		for _, e := range slices.Backward(h.entries) {
-			if e.Saved <= clock {
-				w.seq = e.Header.Seq
-				break
-			}
-		}
+		*w = watermark{clock, h.entries.highestSavedBy(clock)}
 	}
 	return w.seq
 }

@@ -12,7 +12,7 @@ func (s *Store) Beginning() (positions []Position) {
 	s.mu.RLock()
 	for _, h := range s.index.inOrder {
 		p := s.index.beginning(h)
-		if len(h.entries) == 0 && h.evictedElsewhere > p.Seq {
+		if h.entries.empty() && h.evictedElsewhere > p.Seq {
 			p = Position{Producer: p.Producer, Seq: h.evictedElsewhere}
 		}
 		if p.Seq > 0 {
@@ -87,10 +87,7 @@ func (x *index) beginning(h *history) Position {
 	if h.skip.Expired || !x.skipped(h, h.beginsAfter().Seq) {
 		return p
 	}
-	for _, e := range h.entries[h.search(max(h.skip.First-1, h.skip.Checkpoint+1)):] {
-		if e.Header.Seq > p.Seq {
-			break
-		}
+	for e := range h.entries.visit(max(h.skip.First-1, h.skip.Checkpoint+1), p.Seq+1) {
 		if x.ageWithDowntime(e) < x.window {
 			p = h.beforeRunOf(e.Header.Seq)
 			break

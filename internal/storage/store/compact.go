@@ -85,7 +85,7 @@ func (s *Store) rewrite(g *blocklog.Segment, kept []*entry) (err error) {
 func (s *Store) inPlace(e *entry) bool {
 	s.moving.RLock()
 	defer s.moving.RUnlock()
-	return s.lookup(e.Header) == e
+	return e.sameRecord(s.lookup(e.Header))
 }
 
 // diskTakes reports whether the disk has room for copies of some blocks, with their records in a table.

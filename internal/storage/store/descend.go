@@ -24,7 +24,7 @@ func (s *Store) Descend(header *block.Header, floor uint64) *block.Header {
 	if floor == header.Seq {
 		return header
 	}
-	return h.entries[h.search(floor)].Header
+	return h.entries.firstFrom(floor).Header
 }
 
 // DescendsFrom reports whether held headers lead down from one held header to the history of another, which may be the same.
@@ -47,9 +47,8 @@ func (s *Store) DescendsFrom(top, ancestor *block.Header) bool {
 func (s *Store) LastBelow(producer ident.Key, seq uint64) *block.Header {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	h := s.index.of(producer)
-	if below := h.search(seq); below > 0 {
-		return h.entries[below-1].Header
+	if e := s.index.of(producer).entries.lastBelow(seq); e != nil {
+		return e.Header
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ func TestDescendStopsWhereAWalkWould(t *testing.T) {
 				}
 				want = before[0]
 			}
-			wantEqual(t, "the lowest plain ancestor", s.Descend(from, floor), want)
+			wantEqual(t, "the lowest plain ancestor", *s.Descend(from, floor), *want)
 		}
 	}
 }

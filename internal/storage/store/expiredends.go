@@ -266,18 +266,12 @@ func (r *retention) recordEnds(h *history, passed []*entry) {
 			continue
 		}
 		// The best rival is one from which the key went on: a reader of this branch is told of it.
-		near := headersOf(append(slices.DeleteFunc(slices.Clone(h.versions(seq)), h.deadEnd), h.entries[h.search(seq):h.search(seq+2)]...))
+		near := headersOf(append(slices.DeleteFunc(slices.Clone(h.versions(seq)), h.deadEnd), h.entries.in(seq, seq+2)...))
 		rival := RivalOf(e.Header, near)
 		if rival == nil && !reused {
 			continue
 		}
-		top := min(h.beforeBase.Seq, h.latest.Seq)
-		for _, earlier := range slices.Backward(h.entries) {
-			if earlier.Saved <= e.Saved {
-				top = max(top, earlier.Header.Seq)
-				break
-			}
-		}
+		top := max(min(h.beforeBase.Seq, h.latest.Seq), h.entries.highestSavedBy(e.Saved))
 		if rival == nil {
 			h.reused.add(ExpiredEnd{Header: e.Header, Rival: e.Header, Top: top, Until: h.latest.Seq})
 		} else {

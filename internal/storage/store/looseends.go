@@ -77,7 +77,7 @@ func (h *history) setLatest(header *block.Header, in *blocklog.Segment) {
 // resolveLoose makes a record of each loose end that a header contests, and forgets those that one follows.
 func (x *index) resolveLoose(h *history) {
 	h.loose = slices.DeleteFunc(slices.Clone(h.loose), func(end *block.Header) bool {
-		near := append(headersOf(h.entries[h.search(end.Seq):h.search(end.Seq+2)]), h.latest)
+		near := append(headersOf(h.entries.in(end.Seq, end.Seq+2)), h.latest)
 		if slices.ContainsFunc(near, func(next *block.Header) bool { return next.Seq == end.Seq+1 && next.Follows(end) }) {
 			return true
 		}

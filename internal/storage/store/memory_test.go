@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/footprint"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 )
@@ -13,17 +14,20 @@ import (
 // bytesForABlock returns by how much the second half of a long chain makes a store's memory grow, for each block.
 func bytesForABlock(t *testing.T) int {
 	const half = 10_000
-	s, chain := st.Open(t, memfs.New()), st.Chain(st.Alice, 2*half)
-	st.Save(t, s, 0, chain[:half]...)
-	before := footprint.Of(s)
-	st.Save(t, s, 0, chain[half:]...)
-	return (footprint.Of(s) - before) / half
+	s, chain := st.Open(t, memfs.New()), linked(st.Alice, 2*half)
+	size := func(now time.Duration, items []store.Item) int {
+		st.Save(t, s, now, items...)
+		st.Must(t, s.Prune(now+11*time.Minute))
+		return footprint.Of(s)
+	}
+	before := size(0, chain[:half])
+	return (size(time.Hour, chain[half:]) - before) / half
 }
 
-// The command's room for garbage and the docs go by this figure.
-func TestTheIndexTakesUnder500BytesForABlock(t *testing.T) {
+// The docs go by this figure.
+func TestTheIndexTakesUnder300BytesForABlock(t *testing.T) {
 	t.Parallel()
-	if bytes := bytesForABlock(t); bytes >= 500 {
+	if bytes := bytesForABlock(t); bytes >= 300 {
 		t.Errorf("it takes %d", bytes)
 	}
 }

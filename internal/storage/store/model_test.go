@@ -22,6 +22,7 @@ type model struct {
 	disk   *memfs.FS
 	store  *store.Store
 	blocks []store.Item // all that may ever be saved
+	length uint64       // of each chain
 	now    time.Duration
 
 	saved  map[int]bool          // by index into blocks: reported as saved, or shown
@@ -32,16 +33,14 @@ type model struct {
 	released uint64
 }
 
-const modelChain = 12
-
-func newModel(t *rapid.T) *model {
+func newModel(t *rapid.T, length int) *model {
 	m := &model{
 		disk: memfs.New(), saved: map[int]bool{}, born: map[int]time.Duration{}, latest: map[ident.Key]uint64{},
-		blocks: slices.Concat(st.Chain(st.Alice, modelChain), st.Chain(st.Bob, modelChain)),
+		blocks: slices.Concat(st.Chain(st.Alice, length), st.Chain(st.Bob, length)), length: uint64(length),
 	}
-	m.blocks = append(m.blocks, st.Extend(st.After(m.blocks[3]), "fork", 3)...)
+	m.blocks = append(m.blocks, st.Extend(st.After(m.blocks[length/4]), "fork", 3)...)
 	m.store = m.open(t, m.disk)
-	st.Must(t, m.store.Consumers.Create("app", []store.Mark{{Position: store.Position{Producer: st.Bob, Seq: modelChain}}}))
+	st.Must(t, m.store.Consumers.Create("app", []store.Mark{{Position: store.Position{Producer: st.Bob, Seq: m.length}}}))
 	return m
 }
 
@@ -86,7 +85,19 @@ func (m *model) faulty(op func(*rapid.T) error) func(*rapid.T) {
 }
 
 func (m *model) save(t *rapid.T) error {
-	picked := rapid.SliceOfN(rapid.IntRange(0, len(m.blocks)-1), 1, 4).Draw(t, "blocks")
+	return m.saveAll(rapid.SliceOfN(rapid.IntRange(0, len(m.blocks)-1), 1, 4).Draw(t, "blocks"))
+}
+
+// saveRun saves enough blocks in a row for the index to pack some.
+func (m *model) saveRun(t *rapid.T) error {
+	var picked []int
+	for i := rapid.IntRange(0, len(m.blocks)-1).Draw(t, "first"); i < len(m.blocks) && len(picked) < 40; i++ {
+		picked = append(picked, i)
+	}
+	return m.saveAll(picked)
+}
+
+func (m *model) saveAll(picked []int) error {
 	var items []store.Item
 	for _, i := range picked {
 		// A block's predecessors were published no later than it was.
@@ -120,7 +131,7 @@ func (m *model) prune(t *rapid.T) error {
 }
 
 func (m *model) ack(t *rapid.T) error {
-	seq := rapid.Uint64Range(1, modelChain).Draw(t, "seq")
+	seq := rapid.Uint64Range(1, m.length).Draw(t, "seq")
 	m.released = max(m.released, seq)
 	err := m.store.Consumers.Ack("app", []store.Mark{{Position: store.Position{Producer: st.Alice, Seq: seq}}})
 	if err == nil {
@@ -209,10 +220,21 @@ func rangesOf(seqs []uint64) (ranges []store.Range) {
 
 func TestPromisesHoldThroughAnyFaultAtAnyStep(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m := newModel(t)
+		m := newModel(t, 12)
 		t.Repeat(map[string]func(*rapid.T){
 			"save": m.faulty(m.save), "save more": m.faulty(m.save), "prune": m.faulty(m.prune), "ack": m.faulty(m.ack),
 			"header": m.faulty(m.saveHeader), "reopen": m.faulty(m.reopen), "": m.check,
+		})
+	})
+}
+
+func TestPromisesHoldForPackedBlocks(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		m := newModel(t, 70)
+		t.Repeat(map[string]func(*rapid.T){
+			"save": m.faulty(m.save), "save a run": m.faulty(m.saveRun), "prune": m.faulty(m.prune), "ack": m.faulty(m.ack),
+			"reopen": m.faulty(m.reopen), "": m.check,
 		})
 	})
 }

@@ -72,7 +72,7 @@ func (s *Store) Reach(now env.Time) time.Duration {
 func (x *index) beginRun(wall time.Time) {
 	saved := make([]bool, len(x.runs))
 	for _, h := range x.inOrder {
-		for _, e := range h.entries {
+		for e := range h.entries.visit(0, noEnd) {
 			after, _ := slices.BinarySearchFunc(x.runs, e.Saved, func(r run, clock time.Duration) int { return cmp.Compare(r.Clock, clock) })
 			if len(saved) > 0 {
 				saved[max(0, after-1)] = true

@@ -36,8 +36,8 @@ func (s *Store) Outlives(producer ident.Key, base uint64) bool {
 		return false
 	}
 	earlier := func(e *entry) bool { return e.Saved <= x.runs[len(x.runs)-1].Clock }
-	i := h.search(base - 1)
-	return i > 0 && earlier(h.entries[i-1]) && x.ageWithDowntime(h.entries[i-1]) <= x.window && (i == len(h.entries) || !earlier(h.entries[i]))
+	last, next := h.entries.lastBelow(base-1), h.entries.firstFrom(base-1)
+	return last != nil && earlier(last) && x.ageWithDowntime(last) <= x.window && (next == nil || !earlier(next))
 }
 
 // SetOutlived records, for some producers, a base that Outlives their blocks from before this run.

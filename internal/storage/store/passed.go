@@ -40,7 +40,7 @@ func (s *Store) HasBody(h *block.Header) bool {
 func (s *Store) HeaderByRef(ref block.Ref) *block.Header {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if e := s.index.byRef[ref]; e != nil {
+	if e := s.index.withRef(ref); e != nil {
 		return e.Header
 	}
 	return nil

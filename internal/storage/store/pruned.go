@@ -23,7 +23,7 @@ func (h *history) notePruned(dropped []*entry, now time.Duration) {
 		h.prunedAt = map[block.Ref]time.Duration{}
 	}
 	for _, e := range dropped {
-		h.prunedAt[e.Header.Ref()] = now
+		h.prunedAt[e.ref] = now
 	}
 }
 

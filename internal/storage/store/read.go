@@ -61,9 +61,9 @@ func (s *Store) checkFiles() error {
 func (s *Store) entriesWhere(match func(*entry) bool) (found []*entry) {
 	for _, h := range s.all() {
 		s.mu.RLock()
-		for _, e := range h.entries {
+		for e := range h.entries.visit(0, noEnd) {
 			if match(e) {
-				found = append(found, e)
+				found = append(found, h.find(e.Header)) // which may be kept
 			}
 		}
 		s.mu.RUnlock()

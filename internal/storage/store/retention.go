@@ -45,7 +45,7 @@ func (r *retention) outdated(h *history) (through uint64) {
 		return 0
 	}
 	total := r.index.downtime(env.Never)
-	for _, e := range h.entries[:h.search(start)] {
+	for e := range h.entries.visit(0, start) {
 		if r.staysAlone(e) {
 			continue
 		}
@@ -81,12 +81,12 @@ func (r *retention) pressed() bool { return r.space.short() || r.space.refused }
 
 // awaitsPeers reports whether a producer's oldest block is past retention by the wall clock alone, and would make room if peers agreed.
 func (r *retention) awaitsPeers(h *history, released uint64) bool {
-	i := slices.IndexFunc(h.entries, func(e *entry) bool { return !r.staysAlone(e) })
-	if i < 0 || !r.pressed() {
-		return false
+	for e := range h.entries.visit(0, noEnd) {
+		if !r.staysAlone(e) {
+			return r.pressed() && e.Header.Seq <= released && r.young(e) && r.index.ageWithDowntime(e) >= r.window+r.grace
+		}
 	}
-	e := h.entries[i]
-	return e.Header.Seq <= released && r.young(e) && r.index.ageWithDowntime(e) >= r.window+r.grace
+	return false
 }
 
 // dropExpired takes the lock for one producer at a time, so that no query waits for all.
@@ -123,11 +123,12 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 				laggards[name], h.laggards = true, append(h.laggards, a.Seq(h.beforeBase.Producer))
 				r.index.touch(h)
 			}
-			if len(h.entries) > 0 && a.Astray(h.beforeBase.Producer, r) {
+			if !h.entries.empty() && a.Astray(h.beforeBase.Producer, r) {
 				astray[name] = true
 			}
 		}
 		h.windowStart(r.index.clock, r.window)
+		r.index.pack(h)
 		mu.Unlock()
 	}
 	mu.Lock()
@@ -155,7 +156,7 @@ func (r *retention) dropFetched(h *history, released uint64) {
 // expireEvicted raises a base over the evicted blocks once retention would have dropped them anyway. Until then
 // they are a hole, which a peer that kept them can fill.
 func (r *retention) expireEvicted(h *history) {
-	refetched := h.search(h.evicted.Seq+1) > 0
+	refetched := h.entries.lastBelow(h.evicted.Seq+1) != nil
 	if h.evicted.Seq > h.beforeBase.Seq && !refetched && r.index.clock-h.evictedAt >= r.window+r.grace {
 		h.beforeBase = h.evicted
 		r.index.markUnwritten(h)
@@ -169,24 +170,23 @@ func (r *retention) expired(h *history) uint64 {
 	if r.space.short() {
 		minHold = min(minHold, shortHold)
 	}
-	var through, overdue uint64
+	var through, overdue, before uint64
 	longHeld := h.savedBy(r.index.clock - retention)
-	var before *entry
-	for _, e := range h.entries {
+	for e := range h.entries.visit(0, noEnd) {
 		if r.staysAlone(e) {
 			continue
 		}
 		seq, held := e.Header.Seq, r.index.clock-e.Saved
 		// Time spent here carries the base over a hole. An age that a peer told counts only for
 		// the block itself, so it never does.
-		next := (before == nil || before.Header.Seq == through) && seq <= max(through, h.beforeBase.Seq)+1
+		next := (before == 0 || before == through) && seq <= max(through, h.beforeBase.Seq)+1
 		if held >= retention || next && held >= minHold && e.AgeAt(r.index.clock) >= retention {
 			through = seq
 		}
 		if held >= 2*retention {
 			overdue = seq
 		}
-		if before = e; through != seq && seq > longHeld {
+		if before = seq; through != seq && seq > longHeld {
 			break
 		}
 	}
@@ -195,7 +195,7 @@ func (r *retention) expired(h *history) uint64 {
 	if r.space.roomFor(h) < r.space.capacity()/minSegments {
 		minHold = min(minHold, shortHold)
 	}
-	for _, e := range h.entries[:h.search(h.beforeBase.Seq+1)] {
+	for e := range h.entries.visit(0, h.beforeBase.Seq+1) {
 		if e.Header.Seq <= through && r.index.clock-e.Saved < minHold && !r.staysAlone(e) {
 			through = max(e.Header.Seq-1, overdue)
 			break
@@ -203,10 +203,7 @@ func (r *retention) expired(h *history) uint64 {
 	}
 	// A number that was used again is younger than those above it. They stay with it, so that history
 	// has no hole, but only so long: a producer could otherwise keep all its blocks alive.
-	for _, e := range h.entries[h.search(h.beforeBase.Seq+1):] {
-		if e.Header.Seq > through {
-			break
-		}
+	for e := range h.entries.visit(h.beforeBase.Seq+1, through+1) {
 		if e.AgeAt(r.index.clock) < retention {
 			return max(e.Header.Seq-1, overdue)
 		}
@@ -239,11 +236,12 @@ func (r *retention) staysAlone(e *entry) bool {
 // dropThrough drops a producer's blocks up to a number, apart from those that stay, and moves its base up to them.
 func (r *retention) dropThrough(h *history, seq uint64, stays func(*entry) bool) {
 	r.index.releaseAside(h, seq, func(a *aside) bool { return !stays(a.entry) })
-	passed := h.entries[:h.search(seq+1)]
-	dropped := slices.DeleteFunc(slices.Clone(passed), stays)
-	if len(dropped) == 0 {
+	if h.entries.all(0, seq+1, stays) {
 		return
 	}
+	r.index.loosen(h, 0, seq+1)
+	passed := h.entries.in(0, seq+1)
+	dropped := slices.DeleteFunc(slices.Clone(passed), stays)
 	r.recordEnds(h, passed)
 	h.notePruned(dropped, r.index.clock)
 	if last := dropped[len(dropped)-1]; !last.old && last.Header.Seq < h.latest.Seq && len(h.versions(last.Header.Seq+1)) == 0 {

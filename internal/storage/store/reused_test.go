@@ -13,7 +13,7 @@ func TestABlockThatAnEarlierReleaseHasPrunedDoesNotCountAsReused(t *testing.T) {
 	x := &index{clock: 2 * time.Hour, window: DefaultWindow, retention: DefaultWindow + DefaultGrace}
 	h := &history{beforeBase: Position{Seq: 100}, pruned: true}
 	for saved, want := range map[time.Duration]bool{time.Second: false, x.clock: true} {
-		h.entries = []*entry{{Record: blocklog.Record{Header: &block.Header{Seq: 60}, Saved: saved}}}
+		h.entries.loose = []*entry{{Record: blocklog.Record{Header: &block.Header{Seq: 60}, Saved: saved}}}
 		if got := x.appendBlocks(nil, h, 1, 100)[0].Reused; got != want {
 			t.Errorf("for a block that was saved at %v, Reused is %v", saved, got)
 		}

@@ -55,11 +55,11 @@ func (c *Scanner) next() []*block.Header {
 	c.store.mu.RLock()
 	defer c.store.mu.RUnlock()
 	h := c.ahead[0]
-	at := h.search(c.seq)
-	if at == len(h.entries) {
+	e := h.entries.firstFrom(c.seq)
+	if e == nil {
 		c.ahead, c.seq = c.ahead[1:], 0
 		return nil
 	}
-	c.seq = h.entries[at].Header.Seq + 1
+	c.seq = e.Header.Seq + 1
 	return headersOf(h.versions(c.seq - 1))
 }

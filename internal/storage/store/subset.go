@@ -10,8 +10,25 @@ import (
 // subset is some of a history's entries, by sequence number.
 type subset []*entry
 
+// search returns the index of the first entry whose number is seq or more. Most searches are for one of the last.
 func (s subset) search(seq uint64) int {
-	return sort.Search(len(s), func(i int) bool { return s[i].Header.Seq >= seq })
+	const nearTheEnd = 3
+	end := len(s)
+	for ; end > max(0, len(s)-nearTheEnd); end-- {
+		if s[end-1].Header.Seq < seq {
+			return end
+		}
+	}
+	return sort.Search(end, func(i int) bool { return s[i].Header.Seq >= seq })
+}
+
+func (s subset) versions(seq uint64) []*entry {
+	first := s.search(seq)
+	end := first
+	for end < len(s) && s[end].Header.Seq == seq {
+		end++
+	}
+	return s[first:end]
 }
 
 // add enters one of h's entries. nonEmpty is the histories whose subset of this kind has any.

@@ -145,7 +145,7 @@ func (x *index) inReach(h *history, l lease, seq uint64, awaited int64) bool {
 	if seq <= l.seq || x.skipped(h, seq) {
 		return true
 	}
-	return !l.single && seq-l.seq < readAheadBlocks && awaited+bytesOf(h.entries[h.search(l.seq):h.search(seq)]) < readAheadBytes
+	return !l.single && seq-l.seq < readAheadBlocks && awaited+h.entries.bytesIn(l.seq, seq) < readAheadBytes
 }
 
 // wantedAlone reports whether a number is leased, and only by askers that need no later block.
@@ -492,7 +492,9 @@ func (q *Leases) Delivered(header *block.Header, withBody bool) {
 			consumers++
 		}
 	}
-	for _, e := range q.index.of(header.Producer).versions(header.Seq) {
+	h := q.index.of(header.Producer)
+	q.index.loosen(h, header.Seq, header.Seq+1)
+	for _, e := range h.versions(header.Seq) {
 		if d := e.delivered; e.Header.SameBlock(header) {
 			e.delivered = deliveries{max(d.streams, d.streams+1), max(d.consumers, consumers), d.unread}
 			if !withBody {

@@ -110,7 +110,9 @@ func answers(m position.Mark, s *store.Store, h position.History, steps int) (sa
 		}
 		next, possible := r.Owed()
 		first, _ := r.Doubtful()
-		if said = append(said, next, possible, first); next == nil {
+		if said = append(said, possible, first); next != nil {
+			said = append(said, *next)
+		} else {
 			next = s.Preferred(st.Alice, r.Seq+1)
 		}
 		if next == nil && first == 0 {

@@ -117,10 +117,13 @@ func (ls *Set) LoadForks() {
 
 // loadUncontested notes the forks of a new log for which the store counts no conflict: one body under several headers, and late siblings.
 func (ls *Set) loadUncontested(l *Log) {
-	held := ls.node.Store.Between(l.Key, 1, MaxSeq)
-	for i, h := range held {
-		if h.Seq < l.Base || i > 0 && h.Seq == held[i-1].Seq && h.Hash == held[i-1].Hash {
-			ls.NoteVersions(l, h.Seq)
+	for _, h := range ls.node.Store.Between(l.Key, 1, max(l.Base, 1)-1) {
+		ls.NoteVersions(l, h.Seq)
+	}
+	for _, seq := range ls.node.Store.Forked(l.Key) {
+		held := ls.node.Store.Headers(l.Key, seq)
+		if len(slices.CompactFunc(held, func(a, b *block.Header) bool { return a.Hash == b.Hash })) < len(held) {
+			ls.NoteVersions(l, seq)
 		}
 	}
 	if len(l.forks) > 0 {

@@ -189,6 +189,8 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Readers, positions and consumers
 
+- [A consumer's node left a confirmed sibling on an archive](consumer-leaves-a-sibling-on-an-archive.md)
+- [An unconfirmed replacement hid the gap of a confirmed block](pending-replacement-hides-a-gap.md)
 - [A returned primary skipped its standby's first confirmed blocks](returned-primary-skips-its-standbys-blocks.md)
 - [An expired sibling was a gap, though an archive had it](expired-sibling-is-a-false-gap.md)
 - [A node with a slow wall clock brought expired blocks back](slow-clock-revives-expired-blocks.md)

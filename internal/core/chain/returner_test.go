@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -104,5 +105,52 @@ func readBodies(t *testing.T, f *stream.Follower, read uint64) uint64 {
 		if read++; e.Kind != stream.Block || e.Seq != read {
 			t.Fatalf("in place of block %d came %v %d", read, e.Kind, e.Seq)
 		}
+	}
+}
+
+func TestConsumer_ExpiredVersionsAreFetchedFromAnArchive(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ cut, far, acked, failover bool }{
+		"after a cut":                 {cut: true, acked: true},
+		"from afar":                   {far: true, acked: true},
+		"unread, from afar":           {far: true},
+		"a branch, after a cut":       {cut: true, acked: true, failover: true},
+		"a branch, unread, from afar": {far: true, failover: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 6, 1)
+			producer, archive, n := w.nodes[0], w.nodes[1], w.nodes[5]
+			st.Must(t, archive.Store.Consumers.Create("archive", nil))
+			st.Must(t, n.Store.Consumers.Create("app", nil))
+			w.spread(w.history(1, 4, 100)...)
+			if w.isolate(n.index); c.failover {
+				w.extend(producer.Store.Latest(producer.key), 3, []*node{n})
+			}
+			if w.run(time.Second); c.acked {
+				st.Must(t, n.Store.Consumers.Ack("app", stream.End(n.Store)))
+			}
+			if !c.cut {
+				n.kill()
+			}
+			var missed []*block.Header
+			if !c.failover {
+				missed = append(missed, w.confirm(producer.replace(4)))
+			}
+			for range 15 {
+				missed = append(missed, producer.publish(100))
+			}
+			w.run(untilPruned)
+			producer.publish(100)
+			w.walled = func(i, j int) bool { return c.far && min(i, j) == archive.index && max(i, j) == n.index }
+			if w.isolate(); !c.cut {
+				n.restart(nil)
+			}
+			w.redial()
+			w.until(time.Minute, "the missed blocks are here", func() bool { return n.holds(missed...) })
+			if w.run(2 * retention); !n.holds(missed...) {
+				t.Error("they were not kept for the consumer")
+			}
+		})
 	}
 }

@@ -28,10 +28,13 @@ func missedSibling(t *testing.T, place ...int) (w *world, f *stream.Follower, si
 	sibling = w.confirm(w.nodes[0].replace(6))
 	w.spread(sibling)
 	w.run(untilPruned)
-	w.parted = func(a, b int) bool { return max(place[a], place[b])-min(place[a], place[b]) > 1 }
+	apart := func(a, b int) bool { return max(place[a], place[b])-min(place[a], place[b]) > 1 }
+	w.parted = func(a, b int) bool { return apart(a, b) || max(a, b) == archive.index } // so the search for the consumer is in vain
 	n.restart(nil)
 	w.ready(n)
 	w.run(time.Minute)
+	w.parted = apart
+	w.redial()
 	return w, stream.Follow(n.Store, left), sibling
 }
 

@@ -124,6 +124,16 @@ func (r *Registry) Marks(name string) (marks []position.Mark, found bool) {
 	return acked.Sorted(), found
 }
 
+// Mark returns the one of Marks that is of a producer, or else the mark before the first block.
+func (r *Registry) Mark(name string, producer ident.Key) position.Mark {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if c := r.Set[name]; c != nil && c.Seq(producer) > 0 {
+		return c.marks[producer]
+	}
+	return position.Mark{Position: position.Position{Producer: producer}}
+}
+
 // Size returns how many Marks a consumer has.
 func (r *Registry) Size(name string) (size int, found bool) {
 	r.mu.RLock()

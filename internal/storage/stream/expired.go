@@ -156,25 +156,27 @@ func (x *expired) owe(p store.Position) {
 }
 
 // noteExpiredParent comes before a lane takes a block. The branch that a key went on with has no record, so only its next
-// block shows that the reader has missed one. A parent inside the window is left to the node's own search, and one whose
-// number has a replacement may never have left its producer. The end of a side branch is judged by its record.
+// block shows that the reader has missed one. A parent inside the window is left to the node's own search, and one that
+// was replaced after its child was made may never have left its producer. The end of a side branch is judged by its record.
 func (f *Follower) noteExpiredParent(l *lane, child *block.Header) {
 	p := position.ParentOf(child)
 	onBranch := child.Seq > l.Seq || l.StillLacks(store.Position{Producer: child.Producer, Seq: child.Seq, Hash: child.Hash})
 	if p == l.Position || !onBranch || f.store.FindHeader(p.Producer, p.Seq, p.Hash) != nil {
 		return
 	}
-	if f.store.Leases.Overdue(p.Producer, p.Seq) && l.AvoidedParent(child) && !f.replaced(p) {
+	if f.store.Leases.Overdue(p.Producer, p.Seq) && l.AvoidedParent(child) && !f.parentReplaced(child) {
 		l.NoteLacking(p)
 		l.expired.owe(p)
 	}
 }
 
-// replaced reports whether a missing block's number has a replacement. Once that is pruned its record counts,
+// parentReplaced reports whether a block's missing parent was replaced after the block was made. A key that goes on from the original
+// after a replacement has not lost it: the replacement is another node's. Once that is pruned its record counts,
 // unless a record has the missing block's header too, which shows that a node saved it.
-func (f *Follower) replaced(p store.Position) (found bool) {
-	if f.store.Replacement(p.Producer, p.Seq) != nil {
-		return true
+func (f *Follower) parentReplaced(child *block.Header) (found bool) {
+	p := position.ParentOf(child)
+	if h := f.store.Replacement(p.Producer, p.Seq); h != nil {
+		return f.store.Order(child).Compare(f.store.Order(h)) < 0
 	}
 	ends, _ := f.store.EndsToTell(p.Producer) // the lane's copy may be from before the pruning
 	for _, e := range ends {
@@ -182,7 +184,7 @@ func (f *Follower) replaced(p store.Position) (found bool) {
 			if h.Seq == p.Seq && h.Hash == p.Hash {
 				return false
 			}
-			found = found || h.Seq == p.Seq && h.Replaces
+			found = found || h.Seq == p.Seq && h.Replaces && e.Top >= child.Seq
 		}
 	}
 	return found

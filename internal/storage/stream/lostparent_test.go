@@ -3,6 +3,7 @@ package stream_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -10,8 +11,8 @@ import (
 )
 
 // crossing returns a store that has kept blocks 1 to 7 for a consumer, and has just got block 8 of a branch that left them at 5.
-func crossing(t *testing.T, changes ...func(*store.Item)) (s *store.Store, at stream.Cursor, other []store.Item) {
-	own, other := signed(7, changes...), signed(8, otherBytes(5, 8))
+func crossing(t *testing.T) (s *store.Store, at stream.Cursor, other []store.Item) {
+	own, other := signed(7), signed(8, otherBytes(5, 8))
 	s = storeWith(t, own...)
 	st.Must(t, s.Consumers.Create("app", nil))
 	st.Must(t, s.Prune(st.Retention))
@@ -50,24 +51,43 @@ func TestLostParent_OfAFetchedParentIsAGap(t *testing.T) {
 	expect(t, f, "gap(a6-6)")
 }
 
-func TestLostParent_ThatWasReplacedIsNoGap(t *testing.T) {
-	s, at, other := crossing(t, func(item *store.Item) { item.Header.Replaces = item.Header.Seq == 7 })
-	f := stream.Follow(s, at)
-	expect(t, f, "conflict(a7) a8'")
-	s.Leases.SetVersionGone(st.After(other[6]))
-	expect(t, f, "")
+// The reader has a replacement of block 7, and block 8 names the original.
+func TestLostParent_ThatWasReplacedIsAGapOnlyIfTheKeyWentOnFromIt(t *testing.T) {
+	for _, c := range []struct{ pruned, wentOn bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		own, other := signed(7, func(item *store.Item) { item.Header.Replaces = item.Header.Seq == 7 }), signed(8, otherBytes(7, 8))
+		s, then := storeWith(t, own[:6]...), ""
+		if c.wentOn {
+			st.Save(t, s, time.Second, own[6])
+			st.Save(t, s, st.Retention/2, other[7])
+			then = "gap(a7-7)"
+		} else {
+			st.Save(t, s, 0, other[7])
+			st.Save(t, s, time.Second, own[6])
+		}
+		at := reached(t, own)
+		if c.pruned {
+			st.Must(t, s.Consumers.Create("app", at))
+		} else {
+			st.Must(t, s.Consumers.Create("app", nil))
+		}
+		if st.Must(t, s.Prune(2*st.Retention)); c.pruned != (s.Replacement(own[6].Header.Producer, 7) == nil) {
+			t.Fatalf("%+v: the store holds %v", c, s.Ranges(own[6].Header.Producer))
+		}
+		f := stream.Follow(s, at)
+		expect(t, f, "conflict(a7) a8'")
+		s.Leases.SetVersionGone(st.After(other[6]))
+		expect(t, f, then)
+	}
 }
 
-func TestLostParent_WhoseReplacementWasPrunedIsNoGap(t *testing.T) {
-	own, other := signed(7, func(item *store.Item) { item.Header.Replaces = item.Header.Seq == 7 }), signed(8, otherBytes(7, 8))
-	s := storeWith(t, own...)
-	st.Save(t, s, st.Retention/2, other[7])
-	st.Must(t, s.Prune(st.Retention))
-	if s.Replacement(own[6].Header.Producer, 7) != nil {
-		t.Fatal("the replacement is still held")
-	}
-	f := stream.Follow(s, reached(t, own))
-	expect(t, f, "conflict(a7) a8'")
+func TestLostParent_WhoseReplacementHasNoRecordIsNoGap(t *testing.T) {
+	own, other := signed(8, func(item *store.Item) { item.Header.Replaces = item.Header.Seq == 7 }), signed(8, otherBytes(7, 8))
+	s := storeWith(t, slices.Concat(own[:6], other[7:], own[6:])...)
+	at := reached(t, own)
+	st.Must(t, s.Consumers.Create("app", at))
+	st.Must(t, s.Prune(2*st.Retention))
+	f := stream.Follow(s, at)
+	expect(t, f, "conflict(a8) conflict(a7) +a8'")
 	s.Leases.SetVersionGone(st.After(other[6]))
 	expect(t, f, "")
 }

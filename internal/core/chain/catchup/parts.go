@@ -46,6 +46,7 @@ type Parts struct {
 	Wants     *Wants
 	Saver     *Saver
 	Versions  *VersionSearches
+	Consumers *ConsumerVersions
 	Keeper    *Keeper
 	Bases     *Bases
 	Gaps      *Gaps
@@ -63,6 +64,7 @@ func New(c Config) (p Parts) {
 	p.Endings = newEndings(g, p.Agreement)
 	p.Wants = newWants(g, p.Endings, c)
 	p.Saver, p.Versions = p.Wants.saver, p.Wants.versions
+	p.Consumers = &ConsumerVersions{ground: g}
 	p.Keeper = newKeeper(g, p.Wants, c.Holds)
 	p.Bases = newBases(g, p.Endings, p.Wants, p.Keeper, c.Progress)
 	p.Gaps = newGaps(g, p.Endings, p.Wants, p.Keeper, p.Bases, c.Progress, c.Archives)

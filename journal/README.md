@@ -60,6 +60,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [restart-of-a-machine](restart-of-a-machine.md) | the handshakes of 80 nodes that restart on eight cores |
 | [busy-starts](busy-starts.md) | why starts collapsed on full machines: addresses, stale Hellos and long turns |
 | [lagging-trusted-nodes](lagging-trusted-nodes.md) | why trusted nodes confirmed nothing after all nodes restarted, and what they and their callers now leave out |
+| [trusted-summaries](trusted-summaries.md) | what a trusted node pays for 4,000 idle callers, and the summaries that replace their polls |
 | [every-version](every-version.md) | why a key no longer chooses among the versions of a number |
 | [pending-predecessors](pending-predecessors.md) | why a replica at a checkpoint fetches unconfirmed blocks below it |
 | [mixed-schedules](mixed-schedules.md) | what readers get through forks: siblings below a checkpoint, and consumers that kept all |

@@ -36,8 +36,10 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 	case *wire.Have:
 		c.catchup.Wants.OnHave(from, m)
 		c.node.Bulk.Stamped(from, m.Block, m.Stamp, waited)
-	case *wire.AskWord, *wire.Word:
+	case *wire.AskWord, *wire.Word, *wire.AskSummaries:
 		c.node.Trust.Handle(from, m)
+	case *wire.Summary:
+		c.onSummary(from, m)
 	case *wire.AskQuotes:
 		c.catchup.Agreement.OnAskQuotes(from, m)
 	case *wire.Quote:

@@ -166,6 +166,15 @@ func (ag *Agreement) page(q wire.KeysQuery) *wire.KeysWord {
 	return w
 }
 
+// Summarize returns the Keys of a wire.Summary.
+func (ag *Agreement) Summarize() []byte {
+	if !ag.node.Trust.SelfListed() {
+		return nil
+	}
+	ag.refresh()
+	return wire.Marshal(ag.page(wire.KeysQuery{Run: ag.statement.run, After: ag.statement.revision}))
+}
+
 // welcomes reports whether this node is listed, and can read a request's query into q. It then refreshes the statement.
 func (ag *Agreement) welcomes(r trust.Request, q wire.Fields) bool {
 	if !ag.node.Trust.SelfListed() || q != nil && wire.Unmarshal(r.Query, q) != nil {

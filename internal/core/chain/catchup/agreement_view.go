@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
@@ -98,6 +99,22 @@ func (ag *Agreement) ask(v *view) {
 		ag.renewSeals(v, w.SealsDate)
 		ag.renewReused(v, w.Reused)
 	})
+}
+
+// OnSummary takes the Keys of a listed node's summary for the answer to a routine question, if no state has changed.
+// It comes on that node's own session and is never quoted, so it needs no signature.
+func (ag *Agreement) OnSummary(from ident.Key, keys []byte) {
+	var w wire.KeysWord
+	i := slices.IndexFunc(ag.views, func(v *view) bool { return v.key == from })
+	if i < 0 || wire.Unmarshal(keys, &w) != nil {
+		return
+	}
+	if v := ag.views[i]; v.whole && v.fresh && !v.inquiry.Open() && v.query == (wire.KeysQuery{Run: w.Run, After: w.Through}) {
+		v.asked = ag.node.Now()
+		ag.compareSums(v, &w)
+		ag.renewSeals(v, w.SealsDate)
+		ag.renewReused(v, w.Reused)
+	}
 }
 
 // take enters one page of an answer, and reports whether the next is to be asked for.

@@ -47,6 +47,14 @@ func (ls *Set) SumsOf(names ident.Subtree, all bool, salt uint32) (parts [wire.P
 	return parts
 }
 
+// SumOfAll returns the exclusive or of the usual sums of all parts.
+func (ls *Set) SumOfAll(salt uint32) (all uint32) {
+	for _, sum := range ls.SumsOf(ident.Subtree{}, false, salt) {
+		all ^= sum
+	}
+	return all
+}
+
 func (ls *Set) partsOf(names ident.Subtree) (parts [wire.Parts]sums) {
 	if names.Depth < cachedDepth {
 		for i := range parts {

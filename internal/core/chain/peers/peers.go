@@ -38,8 +38,7 @@ type Table struct {
 	kept env.Time
 	// trustedSince is from when AskTrusted last wanted answers, or zero.
 	trustedSince env.Time
-	// trustedDue is from when a kept trusted node is polled again.
-	trustedDue peer.Slot[env.Time]
+	keptPolls    peer.Slot[keptPolls]
 	// compareAll is until when a ready node compares closed producers too, since it may have just listed one.
 	compareAll env.Time
 	claimsBy   log.Slot[claimSet]

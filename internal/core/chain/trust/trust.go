@@ -62,6 +62,9 @@ type Nodes struct {
 	asked       peer.Slot[env.Bucket]
 	askedByAll  env.Bucket
 	relayed     peer.Slot[[]relayed]
+
+	summaries     summaries
+	subscriptions peer.Slot[subscription]
 }
 
 // New returns the trusted nodes of c.
@@ -122,6 +125,8 @@ func (t *Nodes) Handle(from *peer.Peer, m wire.Message) {
 		} else {
 			t.relay(from, m)
 		}
+	case *wire.AskSummaries:
+		t.subscribe(from)
 	case *wire.Word:
 		if !t.passBack(from, m) {
 			t.onWord(from, m)

@@ -112,6 +112,30 @@ func (f *flight) saturated() bool {
 	return f.NeighbourLag.QueueDelay() >= saturatedQueue || f.NeighbourLag.Jammed() || f.congested() && f.leastQueue > 0
 }
 
+// spareWait is how long a producer keeps its spare stripes back. Where pushes queue and yet arrive, they would stand in the
+// same queues, and relays would top up with them what is only late. So they follow when the push and a top-up have had their
+// time, and reach only the members that are still not done. See journal/spare-stripes-wait.md.
+func (f *flight) spareWait() time.Duration {
+	if f.Table.Depth() == 0 || f.NeighbourLag.QueueDelay() == 0 || f.stripesGoMissing() {
+		return 0
+	}
+	if width(f.layout) > 1 || f.firstSpare() >= f.layout.Stripes() { // a wide block draws few top-ups, and would only be later
+		return 0
+	}
+	return min(f.farRoundTrips(pathSpread+topUpWait)+f.queues(spreadQueues), settle)
+}
+
+// stripesGoMissing reports whether the latest pushes have come short, to this node or to most of its neighbours.
+func (n *node) stripesGoMissing() bool {
+	members, short := n.neighbours(), 0
+	for _, p := range members {
+		if n.advisor.of(p).push > wantArrived/calmYield {
+			short++
+		}
+	}
+	return n.advisor.yield < calmYield || 2*short > len(members)
+}
+
 // thrifty reports whether processors are short, and the block so small that its datagrams cost more than its bytes. Its spare
 // stripes would be a third of the work or more, and it is pushed before any Done could stop a part.
 func (f *flight) thrifty() bool { return f.layout.DataStripes() <= 2*spareStripes && f.crowded() }

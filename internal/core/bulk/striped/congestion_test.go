@@ -104,3 +104,45 @@ func TestOnlyALongQueueHoldsATopUpBack(t *testing.T) {
 		}
 	}
 }
+
+func TestSpareStripesWaitBehindQueuesUnlessStripesGoMissing(t *testing.T) {
+	b, short := newSample(0, 100_000, 3), wire.Advice{PushPercent: 150}
+	for name, c := range map[string]struct {
+		queue    time.Duration
+		yield    float64
+		short    int
+		wantWait bool
+	}{
+		"no queue":                {0, 1, 0, false},
+		"a queue":                 {300 * time.Millisecond, 1, 0, true},
+		"its own push was short":  {300 * time.Millisecond, 0.7, 0, false},
+		"few neighbours' were":    {300 * time.Millisecond, 1, 2, true},
+		"most neighbours' pushes": {300 * time.Millisecond, 1, 80, false},
+	} {
+		r, handed := newRig(80, 2), map[uint16]bool{}
+		r.fillLinks(c.queue)
+		r.advisor.yield = c.yield
+		for _, p := range r.neighbours()[:min(c.short, len(r.neighbours()))] {
+			r.advisor.heed(p, short, r.isNeighbour)
+		}
+		r.onSend = func(to *peer.Peer, m wire.Message) {
+			switch m := m.(type) {
+			case *wire.Manifest:
+				handed[m.Proof.Stripe] = true
+				r.Env.After(10*time.Millisecond, func() { r.hear(to, &wire.Ack{Block: b.Ref(), Stripe: m.Proof.Stripe, Shreds: m.Shreds}) })
+			case *wire.Audit:
+				r.Env.After(10*time.Millisecond, func() { r.hear(to, &wire.Seen{Block: b.Ref(), Done: true}) })
+			}
+		}
+		r.Originate(b.Header, b.coded, nil)
+		f := r.flights[b.Ref()]
+		r.run(400 * time.Millisecond)
+		clear(f.audits) // which would keep the flight from being idle too
+		if waited := len(handed) == f.firstSpare(); waited != c.wantWait || waited && f.idle() {
+			t.Errorf("%s: %d stripes have left, of which %d are pushed; idle: %v", name, len(handed), f.firstSpare(), f.idle())
+		}
+		if r.run(settle); len(handed) != b.Layout().Stripes() {
+			t.Errorf("%s: %d of %d stripes have left in the end", name, len(handed), b.Layout().Stripes())
+		}
+	}
+}

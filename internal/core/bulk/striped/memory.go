@@ -134,7 +134,7 @@ func (f *flight) idle() bool {
 	if state := f.parts.State(); state != assembly.Complete && state != assembly.Passing {
 		return false
 	}
-	if f.mirror != nil && slices.ContainsFunc(f.Table.Private(), f.lacking) || f.coding > 0 && f.coded != nil ||
+	if f.mirror != nil && slices.ContainsFunc(f.Table.Private(), f.lacking) || f.coding > 0 && f.coded != nil || len(f.ready) > 0 ||
 		(len(f.reserve) > 0 || f.stripesToCome()) && slices.ContainsFunc(f.neighbours(), f.lacking) {
 		return false
 	}

@@ -26,6 +26,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [top-up](top-up.md) | a push that comes short, and the order of the last hop |
 | [last-tenth](last-tenth.md) | where the time above the floor goes, and why it stayed |
 | [spare-stripes](spare-stripes.md) † | where stripes that nobody asked for wait, so that repair gets past them |
+| [spare-stripes-wait](spare-stripes-wait.md) | less upload on crowded machines, where top-ups sent what was only late |
 | [known-transactions](known-transactions.md) | pushing a node only the parity that its mempool leaves it short of |
 | [own-pool](own-pool.md) | pools on real nodes, spans over HTTP, and a head start with real blocks and with a topic |
 | [streamed-publish](streamed-publish.md) | sending a block while it is being built |
@@ -333,6 +334,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `catch-up-waits-for-votes` | `b4cd4232` | [votes-restart](votes-restart.md) |
 | `fixed-lean-push` | `7542aaab` | [lean-push](lean-push.md) |
 | `one-deadline-always` | `3d95c15d` | [one-deadline](one-deadline.md) |
+| `spare-stripes-wait-400ms`, `push-due-waits-for-queues` | `16eb2c27` | [spare-stripes-wait](spare-stripes-wait.md) |
 | `repair-weighs-as-live` | `e216ae8` | [spare-stripes](spare-stripes.md) |
 | `fetch-fastest-first` | `da67d8e` | [catch-up](catch-up.md) |
 | `loud-voter-figures` | `ad5bfa0e` | [earlier-figures](earlier-figures.md#one-loud-voter) |

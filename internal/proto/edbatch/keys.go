@@ -3,6 +3,7 @@
 package edbatch
 
 import (
+	"encoding/binary"
 	"sync"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -12,18 +13,26 @@ import (
 const cachedKeys = 16384
 
 // expandedKey is a key A, and 2^127 A. With both, a scalar of 254 bits becomes two of 127.
-type expandedKey struct{ low, high affine }
+type expandedKey struct {
+	key       ident.Key
+	low, high affine
+}
+
+// keyStart is the first bytes of a key. A map of these takes a third of the memory of one of whole keys, and so misses the processor's cache less.
+type keyStart uint64
+
+func startOf(key *ident.Key) keyStart { return keyStart(binary.LittleEndian.Uint64(key[:])) }
 
 // keyCache only saves time: a key that it does not give is expanded again. It never waits for its lock,
 // because the holder may be a thread of low priority that is not running.
 type keyCache struct {
 	mu   sync.RWMutex
-	keys map[ident.Key]*expandedKey
+	keys map[keyStart]*expandedKey
 }
 
 // fetch copies the signers' points to their terms, and appends to missing the places of those that it lacks.
 func (c *keyCache) fetch(chunk []signer, terms *keyTerms, missing []int) []int {
-	var keys map[ident.Key]*expandedKey
+	var keys map[keyStart]*expandedKey
 	if c.mu.TryRLock() {
 		defer c.mu.RUnlock()
 		keys = c.keys
@@ -31,10 +40,10 @@ func (c *keyCache) fetch(chunk []signer, terms *keyTerms, missing []int) []int {
 	// Finding all before copying any lets the processor wait for many cache misses at once.
 	var found [chunkSize]*expandedKey
 	for i := range chunk {
-		found[i] = keys[chunk[i].key]
+		found[i] = keys[startOf(&chunk[i].key)]
 	}
 	for i, key := range found[:len(chunk)] {
-		if key == nil {
+		if key == nil || key.key != chunk[i].key {
 			missing = append(missing, i)
 			continue
 		}
@@ -44,22 +53,21 @@ func (c *keyCache) fetch(chunk []signer, terms *keyTerms, missing []int) []int {
 	return missing
 }
 
-// keep saves the keys at the given places.
+// keep saves the keys at the given places. One takes the place of another that starts alike.
 func (c *keyCache) keep(chunk []signer, terms *keyTerms, places []int) {
 	if !c.mu.TryLock() {
 		return
 	}
 	defer c.mu.Unlock()
 	if c.keys == nil {
-		c.keys = map[ident.Key]*expandedKey{}
+		c.keys = map[keyStart]*expandedKey{}
 	}
 	for _, i := range places {
-		if c.keys[chunk[i].key] != nil {
-			continue
+		start := startOf(&chunk[i].key)
+		if c.keys[start] == nil {
+			c.keys[start] = c.makeRoom()
 		}
-		key := c.makeRoom()
-		key.low, key.high = terms.low(i).point, terms.high(i).point
-		c.keys[chunk[i].key] = key
+		*c.keys[start] = expandedKey{chunk[i].key, terms.low(i).point, terms.high(i).point}
 	}
 }
 
@@ -67,8 +75,8 @@ func (c *keyCache) keep(chunk []signer, terms *keyTerms, places []int) {
 // one that was used longest ago is the next to be needed.
 func (c *keyCache) makeRoom() *expandedKey {
 	if len(c.keys) >= cachedKeys {
-		for voter, key := range c.keys {
-			delete(c.keys, voter)
+		for start, key := range c.keys {
+			delete(c.keys, start)
 			return key
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // maxSigners is how many keys are collected before their terms are added.
-const maxSigners = 1024
+const maxSigners = 2048
 
 // signer is a key, and the sum of all that it has to be multiplied by.
 type signer struct {
@@ -21,9 +21,9 @@ type signer struct {
 type signers struct {
 	list  [maxSigners]signer
 	count int
-	// hints has the place in list of the latest key that began with these 12 bits. It is never cleared,
+	// hints has the place in list of the latest key that began with these 14 bits. It is never cleared,
 	// since a wrong hint only lists a key twice, and that gives the same sum.
-	hints [1 << 12]uint16
+	hints [1 << 14]uint16
 }
 
 // scalarOf returns where to add multiples of the key. There must be room for one more.

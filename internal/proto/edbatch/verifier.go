@@ -36,7 +36,7 @@ type keyTerms [2*chunkSize + 1]term
 func (t *keyTerms) low(key int) *term  { return &t[2*key] }
 func (t *keyTerms) high(key int) *term { return &t[2*key+1] }
 
-// workspace is the memory of one check, 500 KB for a batch of any size. A small batch touches a quarter of
+// workspace is the memory of one check, 630 KB for a batch of any size. A small batch touches a fifth of
 // it. Go starts so large an object on a page, and the vectors come first so that they fit cache lines.
 type workspace struct {
 	decoder decoder
@@ -75,26 +75,35 @@ func (w *workspace) check(cache *keyCache, p plan, domain []byte, votes []*wire.
 	cryptorand.Read(w.seed[:])
 	w.random.Seed(w.seed)
 	w.sum.reset(p)
-	// A chunk lists at most one key for each vote, and -B.
-	const votesAtOnce = maxSigners / (chunkSize + 1) * chunkSize
-	for part := range slices.Chunk(votes, votesAtOnce) {
-		w.signers.count = 0
-		for chunk := range slices.Chunk(part, chunkSize) {
-			if !w.setScalars(domain, chunk) || !w.setNonces(chunk) {
-				return false
-			}
-			w.sum.add(w.nonces[:], len(chunk))
+	w.signers.count = 0
+	for chunk := range slices.Chunk(votes, chunkSize) {
+		// A chunk lists at most one key for each vote, and -B.
+		if w.signers.count+chunkSize+1 > maxSigners && !w.addKeys(cache) {
+			return false
 		}
-		for chunk := range slices.Chunk(w.signers.list[:w.signers.count], chunkSize) {
-			if !w.setKeys(cache, chunk) {
-				return false
-			}
-			w.sum.add(w.keys[:], 2*len(chunk))
+		if !w.setScalars(domain, chunk) || !w.setNonces(chunk) {
+			return false
 		}
+		w.sum.add(w.nonces[:], len(chunk))
+	}
+	if !w.addKeys(cache) {
+		return false
 	}
 	w.sum.finish()
 	asm.doublePoint(&w.sum.total, 3)
 	return w.sum.total.isIdentity()
+}
+
+// addKeys adds the terms of the keys that have been collected, and forgets those. It returns false if one is no point.
+func (w *workspace) addKeys(cache *keyCache) bool {
+	for chunk := range slices.Chunk(w.signers.list[:w.signers.count], chunkSize) {
+		if !w.setKeys(cache, chunk) {
+			return false
+		}
+		w.sum.add(w.keys[:], 2*len(chunk))
+	}
+	w.signers.count = 0
+	return true
 }
 
 // setScalars draws each vote's z, which is the scalar of its R. It adds zh to the scalar of its key, and

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/votetest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -269,10 +268,10 @@ func TestAVerdictDoesNotDependOnTheCache(t *testing.T) {
 
 	clear(r.cache.keys)
 	for i := range cachedKeys {
-		r.cache.keys[ident.Key{byte(i), byte(i >> 8)}] = new(expandedKey)
+		r.cache.keys[keyStart(i)] = new(expandedKey)
 	}
 	try("full")
-	if len(r.cache.keys) != cachedKeys || r.cache.keys[good[99].Voter] == nil && r.cache.keys[good[98].Voter] == nil {
+	if len(r.cache.keys) != cachedKeys || r.cache.keys[startOf(&good[99].Voter)] == nil && r.cache.keys[startOf(&good[98].Voter)] == nil {
 		t.Errorf("a full cache has %d keys, or took no new ones", len(r.cache.keys))
 	}
 }

@@ -171,96 +171,76 @@ func (w *window) taken(s *slot) (sum wire.SlotSum, count int) {
 	return sum, count
 }
 
-// set holds votes by their IDs. It is a hash table with linear probing, which takes half the memory
-// and time of a map, and is read in an order that a seed decides.
+// set holds votes by their IDs. They are listed in the order in which they came, which is that of their memory, so reading
+// them all misses the cache little. A hash table with linear probing finds them, in half the memory and time of a map.
 type set struct {
-	secret uint64  // odd; keeps a voter from making its votes fall on one place
-	tags   []uint8 // zero where votes has no entry
+	secret uint64 // odd; keeps a voter from making its votes fall on one place
+	places []listed
 	votes  []*wire.Vote
 	count  int
 }
 
-// smallestSet is the places that a set has at least.
-const smallestSet = 8
+// listed is a place in a set's table. It is zero if that is free, and else has a tag from a vote's ID above the vote's number in the list, counted from 1.
+type listed uint32
 
-// newSet returns a set with room for some votes. It grows as needed.
+const (
+	// numberBits is room for more votes than a window may hold.
+	numberBits = 22
+	numberMask = 1<<numberBits - 1
+	// smallestSet is the places that a set has at least.
+	smallestSet = 8
+)
+
+// newSet returns a set with room for some votes, and a few more. It grows as needed.
 func newSet(secret uint64, expected int) set {
-	s := set{secret: secret | 1}
-	s.resize(smallestSet + expected*3/2)
-	return s
+	return set{secret: secret | 1, places: make([]listed, smallestSet+expected*3/2), votes: make([]*wire.Vote, 0, expected*9/8)}
 }
 
-func (s *set) resize(size int) {
-	old := s.votes
-	s.tags, s.votes = make([]uint8, size), make([]*wire.Vote, size)
-	for _, v := range old {
-		if v != nil {
-			s.put(v)
+// seek returns the place of a vote whose ID begins with some bytes, at least those of a short ID, or else the free one where that belongs.
+func (s *set) seek(id []byte) (place *listed, tag listed) {
+	home, rest := bits.Mul64(binary.BigEndian.Uint64(id)*s.secret, uint64(len(s.places)))
+	tag = listed(rest>>32) &^ numberMask
+	for at := int(home); ; at++ {
+		if at == len(s.places) {
+			at = 0
+		}
+		place = &s.places[at]
+		if *place == 0 || *place&^numberMask == tag && bytes.HasPrefix(s.votes[*place&numberMask-1].ID[:], id) {
+			return place, tag
 		}
 	}
-}
-
-// seek returns the place that holds a vote with v's ID, or else the free one where it belongs.
-func (s *set) seek(v *wire.Vote) (place int, tag uint8) {
-	home, rest := bits.Mul64(v.ShortID()*s.secret, uint64(len(s.tags)))
-	place, tag = int(home), max(uint8(rest>>56), 1)
-	for s.tags[place] != 0 && (s.tags[place] != tag || s.votes[place].ID != v.ID) {
-		place++
-		if place == len(s.tags) {
-			place = 0
-		}
-	}
-	return place, tag
 }
 
 // find returns the vote that has v's ID, or nil.
-func (s *set) find(v *wire.Vote) *wire.Vote {
-	place, _ := s.seek(v)
-	if s.tags[place] == 0 { // which saves a look at the larger array
-		return nil
-	}
-	return s.votes[place]
-}
+func (s *set) find(v *wire.Vote) *wire.Vote { return s.findByPrefix(v.ID[:]) }
 
 // findByPrefix returns a vote whose ID begins with some bytes, at least those of a short ID, or nil.
 func (s *set) findByPrefix(prefix []byte) *wire.Vote {
-	home, _ := bits.Mul64(binary.BigEndian.Uint64(prefix)*s.secret, uint64(len(s.tags)))
-	for place := int(home); s.tags[place] != 0; place = (place + 1) % len(s.tags) {
-		if bytes.HasPrefix(s.votes[place].ID[:], prefix) {
-			return s.votes[place]
-		}
+	place, _ := s.seek(prefix)
+	if *place == 0 {
+		return nil
 	}
-	return nil
-}
-
-func (s *set) put(v *wire.Vote) {
-	place, tag := s.seek(v)
-	s.tags[place], s.votes[place] = tag, v
+	return s.votes[*place&numberMask-1]
 }
 
 // insert takes a vote that the set does not hold.
 func (s *set) insert(v *wire.Vote) {
-	if 5*(s.count+1) > 4*len(s.tags) {
-		s.resize(2 * len(s.tags))
+	s.votes = append(s.votes, v)
+	if 5*len(s.votes) > 4*len(s.places) {
+		s.places, s.count = make([]listed, 2*len(s.places)), 0
 	}
-	s.put(v)
-	s.count++
+	for ; s.count < len(s.votes); s.count++ {
+		place, tag := s.seek(s.votes[s.count].ID[:])
+		*place = tag | listed(s.count+1)
+	}
 }
 
 func (s *set) clear() {
 	if s.count > 0 {
-		clear(s.tags)
+		clear(s.places)
 		clear(s.votes)
-		s.count = 0
+		s.votes, s.count = s.votes[:0], 0
 	}
 }
 
-func (s *set) all() iter.Seq[*wire.Vote] {
-	return func(yield func(*wire.Vote) bool) {
-		for _, v := range s.votes {
-			if v != nil && !yield(v) {
-				return
-			}
-		}
-	}
-}
+func (s *set) all() iter.Seq[*wire.Vote] { return slices.Values(s.votes) }

@@ -1020,3 +1020,5 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Prompt answers renewed the wait of slow ones](prompt-answers-renew-a-delay.md)
 - [Three tests failed without a fault of the node](three-tests-failed-without-a-fault.md)
 - [A block that is signed again and arrives late looks like a fork (open)](late-block-signed-again-looks-like-a-fork.md)
+- [A node that was over 8 s behind fetched the votes in its own queue](counted-votes-fetched-again.md)
+- [A backlog of votes kept its memory for good](backlog-memory-kept.md)

@@ -1,10 +1,12 @@
 package votes
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -102,4 +104,75 @@ func TestAStarvedNodeFetchesBesideItsBacklogJustWhatThePushMissed(t *testing.T) 
 	if served := voter.counted("votes_served"); served != 1 {
 		t.Errorf("%d votes were fetched", served)
 	}
+}
+
+func TestBacklog_VotesThatWaitAreNotFetchedOnceTheyAreCounted(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 0)
+	n := w.nodes[3]
+	w.run(2 * retention)
+	n.stall(w.nodes[0], 15*time.Second)
+	cast := w.vote(w.nodes[:3], 100, 14*time.Second)
+	w.run(Window)
+	w.expect(w.nodes, cast, 1)
+	served := 0
+	for _, other := range w.nodes[:3] {
+		served += other.counted("votes_served")
+	}
+	if counted := n.counted("drop_vote_no_time"); counted < len(cast)/3 || served > counted/10 {
+		t.Errorf("%d votes were counted while they waited, and %d were fetched", counted, served)
+	}
+}
+
+func TestBacklog_ItIsVerifiedInLargeBatchesAsFarAsTheyStayShort(t *testing.T) {
+	t.Parallel()
+	const votes = 3 * largestBatch
+	for perVote, batch := range map[time.Duration]int{longestJob / largestBatch: largestBatch, longestJob / 2000: 2000, time.Millisecond: maxBatch} {
+		asked := 0
+		w := newWorld(t, 2, 0, pushOnly)
+		n, voter := w.nodes[0], w.nodes[1]
+		n.intake.judge = func(votes []*wire.Vote) []judge.Verdict {
+			asked = max(asked, len(votes))
+			return judge.Each(func(v *wire.Vote) judge.Verdict {
+				return []judge.Verdict{judge.Accept, judge.Reject}[min(1, v.ShortID()%7)]
+			})(votes)
+		}
+		n.voterSet.limit, n.perVote = votes, perVote
+		var all []*wire.Vote
+		for range votes {
+			all = append(all, voter.sign(w.ballot(16), voter.wall()))
+		}
+		n.hear(voter, &wire.VoteBatch{Votes: all})
+		w.run(retention)
+		if want := 1 + (votes-maxBatch+batch-1)/batch; n.jobs != want || asked != maxBatch {
+			t.Errorf("at %v a vote there were %d jobs, not %d, and the judge was asked about %d at once", perVote, n.jobs, want, asked)
+		}
+		for _, v := range all {
+			if accepted := v.ShortID()%7 == 0; accepted != (n.got[string(v.Data)] == 1) {
+				t.Fatalf("at %v a vote, one got another's verdict", perVote)
+			}
+		}
+	}
+}
+
+func TestBacklog_ItsMemoryIsGivenBack(t *testing.T) {
+	s := newStorm(t, 50, func(w *world) { w.suite = trusting{} })
+	s.intake.deliver = func(*wire.Vote, bool) {}
+	heapAfter := func(stall time.Duration) float64 {
+		s.takes = map[env.Work]time.Duration{env.VerifyVotes: stall}
+		for nth, datagram := range s.datagrams(12 * time.Second) {
+			if s.arrive(datagram, 1); nth == 100 {
+				s.takes = nil
+			}
+		}
+		for range 2 * retention / time.Millisecond {
+			s.arrive(nil, 0)
+		}
+		return heapBytes()
+	}
+	const fingerprints = 12 * 5000 * 5 // bytes
+	if before, after := heapAfter(0), heapAfter(11*time.Second); after-before > fingerprints {
+		t.Errorf("a backlog left %.0f KB more", (after-before)/1000)
+	}
+	runtime.KeepAlive(s)
 }

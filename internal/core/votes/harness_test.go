@@ -56,6 +56,7 @@ type node struct {
 	late     time.Duration                   // it gets a processor only this often
 	busy     bool                            // with a block
 	takes    map[env.Work]time.Duration      // its jobs, where that is over a millisecond
+	perVote  time.Duration                   // what each vote adds to a job
 	filter   func(wire.Message) wire.Message // of what it sends; nil drops
 	judge    func(*wire.Vote) judge.Verdict
 	// reaches, if set, says with which nodes it can still exchange datagrams.
@@ -120,7 +121,7 @@ func (n *node) start() {
 			n.background += job.Units
 		}
 		job.Run()
-		e.After(max(time.Millisecond, n.takes[job.Work]), job.Done)
+		e.After(max(time.Millisecond, n.takes[job.Work]+n.perVote*time.Duration(job.Units)), job.Done)
 	}})
 	n.Contacts, n.Levels, n.view = nil, w.depth, map[*node]*peer.Peer{}
 	crowd := peer.NewNeighbourLag(e, func() []*peer.Peer { return n.Contacts })

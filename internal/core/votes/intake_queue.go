@@ -37,6 +37,8 @@ type queue struct {
 	awaited bool
 	// askers answer the wants that wait for these votes.
 	askers []func()
+	// backlogged says that entries is part of an array that has held a backlog.
+	backlogged bool
 }
 
 func (q *queue) push(now env.Time, e entry) {
@@ -56,10 +58,13 @@ func (q *queue) waited(now env.Time) time.Duration {
 	return now - q.entries[0].queued
 }
 
-// remove deletes the entries from first up to, but without, end. It moves none of a long rest.
+// remove deletes the entries from first up to, but without, end. It moves none of a long rest, and gives a backlog's memory back.
 func (q *queue) remove(first, end int) {
+	q.backlogged = q.backlogged || len(q.entries) > largestBatch
 	if end == len(q.entries) {
-		q.entries = slices.Delete(q.entries, first, end)
+		if q.entries = slices.Delete(q.entries, first, end); q.backlogged {
+			q.entries, q.backlogged = append([]entry(nil), q.entries...), false
+		}
 		return
 	}
 	removed := end - first
@@ -84,6 +89,8 @@ type verification struct {
 	askers             []func()        // to call when it is done
 	// took is how long the last two jobs did. One alone may have been held up by a pause.
 	took [2]time.Duration
+	// rate is the weight a second that the last job got through.
+	rate float64
 }
 
 // newVerification needs no secret for its set. A batch is so small that votes which all fell on one place
@@ -125,8 +132,11 @@ func (b *verification) judge(ask func([]*wire.Vote) []judge.Verdict) {
 			votes, places = append(votes, e.vote), append(places, i)
 		}
 	}
-	for i, verdict := range ask(votes) {
-		b.verdicts[places[i]] = verdict
+	for asked := range slices.Chunk(votes, maxBatch) {
+		for i, verdict := range ask(asked) {
+			b.verdicts[places[i]] = verdict
+		}
+		places = places[len(asked):]
 	}
 }
 
@@ -135,6 +145,9 @@ func (b *verification) reset() {
 	clear(b.votes)
 	b.fresh.clear()
 	b.entries, b.votes, b.genuine, b.verdicts = b.entries[:0], b.votes[:0], b.genuine[:0], b.verdicts[:0]
+	if b.weight <= maxBatch && cap(b.entries) >= largestBatch { // a backlog is over
+		*b = verification{fresh: newSet(0, 0), took: b.took, rate: b.rate}
+	}
 	b.running, b.weight, b.unverified = false, 0, 0
 }
 
@@ -186,6 +199,18 @@ func (in *intake) due(which int) env.Time {
 	}
 }
 
+// room returns the weight up to which a queue's votes are added to their batch.
+func (in *intake) room(which int) int {
+	b, longest := in.batchFor(which), longestJob
+	if b == &in.background {
+		longest = longestBackground
+	}
+	if which != leaf || len(b.entries) > 0 {
+		return maxBatch
+	}
+	return int(min(max(b.rate*longest.Seconds(), maxBatch), largestBatch))
+}
+
 // fillsBatch reports whether the votes for this node alone wait for a full batch. A strained node has its own pace.
 // Relays end their ticks early in a storm, and a batch for each of their runs would take a seventh more CPU.
 func (in *intake) fillsBatch() bool {
@@ -229,13 +254,18 @@ func (in *intake) behind() bool {
 	return len(in.queues[fetched].entries)+len(in.queues[leaf].entries) > most
 }
 
-// waiting returns the votes of the slots before end that have come, and are yet to be verified or counted, by slot and short ID.
-func (in *intake) waiting(end uint64) map[uint64]idSet {
+// waiting returns the votes of the slots before end that have come, and are yet to be verified, by slot and short ID.
+func (in *intake) waiting(end uint64) map[uint64]idSet { return in.queued(end, true) }
+
+// uncounted is waiting, without the votes that are counted as dropped.
+func (in *intake) uncounted(end uint64) map[uint64]idSet { return in.queued(end, false) }
+
+func (in *intake) queued(end uint64, withCounted bool) map[uint64]idSet {
 	var slots map[uint64]idSet
 	note := func(entries []entry) {
 		for i := range entries {
 			e := &entries[i]
-			if e.stage > verified || e.counted || !in.window.groups.Takes(e.vote) {
+			if e.stage > verified || e.counted && !withCounted || !in.window.groups.Takes(e.vote) {
 				continue
 			}
 			index := e.vote.Time >> slotBits
@@ -282,7 +312,7 @@ func (in *intake) flush() {
 	for which := range queues {
 		if in.due(which) <= in.env.Now() {
 			q := &in.queues[which]
-			in.drain(q, in.batchFor(which))
+			in.drain(q, in.batchFor(which), in.room(which))
 			in.batch.askers, q.askers = append(in.batch.askers, q.askers...), nil
 		}
 	}
@@ -316,20 +346,21 @@ func (in *intake) timed(b *verification, done func()) func() {
 	began := in.env.Now()
 	return func() {
 		b.took = [2]time.Duration{in.env.Now() - began, b.took[0]}
+		b.rate = float64(b.weight) / max(b.took[0], time.Millisecond).Seconds()
 		done()
 	}
 }
 
 // drain moves a queue's entries to a batch, as far as they fit and still need it. Of several copies of
 // a vote only one goes in. The others wait, and need no verification if that one was genuine.
-func (in *intake) drain(q *queue, b *verification) {
+func (in *intake) drain(q *queue, b *verification, room int) {
 	now, wall := in.env.Now(), in.window.now()
 	looked, copies, takes := 0, 0, time.Duration(0)
 	if len(q.entries) > maxBatch { // a vote that would expire in the batch takes the place of one that would not
 		takes = min(b.took[0], b.took[1])
 	}
-	in.voterSet.prefetchLimits(q.entries[:min(len(q.entries), maxBatch)])
-	for ; looked < len(q.entries) && b.weight < maxBatch; looked++ {
+	in.voterSet.prefetchLimits(q.entries[:min(len(q.entries), room)])
+	for ; looked < len(q.entries) && b.weight < room; looked++ {
 		e := q.entries[looked]
 		if e.stage <= verified && b.fresh.find(e.vote) != nil {
 			q.entries[copies] = e
@@ -343,7 +374,7 @@ func (in *intake) drain(q *queue, b *verification) {
 	}
 	q.remove(copies, looked)
 	q.flushed, q.awaited = now, q.awaited && len(q.entries) > 0
-	q.complete = b.weight >= maxBatch && len(q.entries) > 0
+	q.complete = b.weight >= room && len(q.entries) > 0
 	if len(q.entries) > 0 && !q.complete {
 		q.opened = now
 	}
@@ -469,7 +500,7 @@ func (in *intake) countLosses() {
 			}
 		}
 	}
-	in.losses.expire(in.waiting, in.firstQueued())
+	in.losses.expire(in.uncounted, in.firstQueued())
 }
 
 // firstQueued returns the first slot that has a vote which may yet enter the window, counted or not.

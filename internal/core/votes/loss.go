@@ -488,6 +488,7 @@ func (l *losses) expire(waiting func(end uint64) map[uint64]idSet, firstQueued u
 		l.startUnheard, l.startForgotten = true, w.oldestKept() > before(w.heldStart(), Window)>>slotBits
 	}
 	l.markInherited()
+	l.dropped.expire(l.env.Now())
 	l.window.forwarded.keep(l.forwards)
 	l.reporter.flush(firstQueued)
 	if !l.window.narrow() {
@@ -560,7 +561,8 @@ const (
 // remembered for as long as it can be delivered, while there is room. The zero value is empty.
 type dropped struct {
 	young, old map[uint64]dropRecord
-	since      env.Time // when young was begun
+	// since is when young was begun, and latest when it was last added to.
+	since, latest env.Time
 }
 
 // dropID names a vote by its signature, time and voter, since the vote of an unlisted voter has no ID.
@@ -578,5 +580,12 @@ func (d *dropped) add(now env.Time, vote *wire.Vote, record dropRecord) {
 	if d.young == nil || len(d.young) >= keptDrops || now-d.since > retention {
 		*d = dropped{young: map[uint64]dropRecord{}, old: d.young, since: now}
 	}
-	d.young[dropID(vote)] = record
+	d.young[dropID(vote)], d.latest = record, now
+}
+
+// expire forgets all once none can be delivered. Every vote that is kept is looked up here.
+func (d *dropped) expire(now env.Time) {
+	if now-d.latest > Window+retention {
+		*d = dropped{}
+	}
 }

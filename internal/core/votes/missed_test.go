@@ -152,6 +152,23 @@ func TestBacklog_NoVoteIsVerifiedInVain(t *testing.T) {
 	}
 }
 
+// It verifies half of the votes, or two thirds. It can deliver one until that is 19 s old.
+func TestBacklog_ASlowNodeLosesLittleMoreThanItMust(t *testing.T) {
+	t.Parallel()
+	const castRate, lasts = 300, time.Minute
+	for _, rate := range []int{castRate / 2, castRate * 2 / 3} {
+		w := newWorld(t, 4, 0)
+		n := w.nodes[3]
+		n.perVote = time.Second / time.Duration(rate)
+		cast, _ := w.votePatiently(w.nodes[:1], castRate, lasts)
+		w.run(2 * retention)
+		could := rate * int((lasts + Window + settledGrace).Seconds())
+		if lost := n.lacks(cast); lost > (len(cast)-could)*3/2 {
+			t.Errorf("of %d votes it had time for %d, verified %d and lost %d", len(cast), could, n.checked, lost)
+		}
+	}
+}
+
 // Its lag makes it owed the slots whose votes wait for its processor.
 func TestCounters_VotesThatWaitInOwedSlotsAreCountedInTime(t *testing.T) {
 	t.Parallel()

@@ -4,10 +4,13 @@ package edbatch
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/proto/votetest"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 const benchVoters = 5000
@@ -68,6 +71,27 @@ func BenchmarkParts(b *testing.B) {
 				part.run()
 			}
 			report(b, part.count, "ns/each")
+		})
+	}
+}
+
+// BenchmarkStorm shows what larger batches gain where 5,000 keys vote as unevenly as in the lab's storm.
+func BenchmarkStorm(b *testing.B) {
+	r := newRig(b)
+	good := votetest.Good(benchVoters)
+	r.expect(true, largePlan, good)
+	votes := make([]*wire.Vote, 1<<16)
+	for i := range votes {
+		const skew = 0.8
+		least, most := math.Pow(0.5, 1-skew), math.Pow(benchVoters, 1-skew)
+		votes[i] = good[int(math.Pow(least+rand.Float64()*(most-least), 1/(1-skew)))]
+	}
+	for _, size := range []int{512, 1024, 2048, 4096} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			for at := 0; b.Loop(); at = (at + size) % len(votes) {
+				r.check(largePlan, votes[at:at+size])
+			}
+			report(b, size, "ns/vote")
 		})
 	}
 }

@@ -59,6 +59,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
 | [crowds](crowds.md) | thousands of callers at a bootstrap node, and the pings after a mass failure |
 | [restart-of-a-machine](restart-of-a-machine.md) | the handshakes of 80 nodes that restart on eight cores |
+| [cheap-meetings](cheap-meetings.md) | where a start's packets go, pacing its dials, and the wait beside the fetch |
 | [busy-starts](busy-starts.md) | why starts collapsed on full machines: addresses, stale Hellos and long turns |
 | [lagging-trusted-nodes](lagging-trusted-nodes.md) | why trusted nodes confirmed nothing after all nodes restarted, and what they and their callers now leave out |
 | [trusted-summaries](trusted-summaries.md) | what a trusted node pays for 4,000 idle callers, and the summaries that replace their polls |

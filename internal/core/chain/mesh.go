@@ -5,8 +5,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/bulk"
 	"github.com/larkcast/larkcast/internal/core/chain/catchup"
-	"github.com/larkcast/larkcast/internal/core/chain/log"
-	"github.com/larkcast/larkcast/internal/core/chain/peers"
 	"github.com/larkcast/larkcast/internal/core/chain/publish"
 	"github.com/larkcast/larkcast/internal/core/mesh"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
@@ -47,6 +45,7 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 	case *wire.Describe:
 		c.catchup.Server.OnDescribe(from, m)
 	case *wire.Digest:
+		c.catchup.Tracker.NoteDigest(from, m)
 		c.catchup.Server.OnDigest(from, m)
 	case *wire.Heads:
 		c.onHeads(from, m)
@@ -75,13 +74,9 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 	}
 }
 
-// met has a running node ask for a peer's heads after their handshake. That is the first sign of a partition's end.
-// The next poll would come up to a tick later, and most likely go to the node's own side.
 func (c *Chain) met(p *peer.Peer) {
 	c.node.Trust.Met(p)
-	if !c.node.Sync.Starting() && c.heads.Count(func(r *peers.Row) bool { return !r.Chosen }) < log.Panel {
-		c.heads.Ask(p, false)
-	}
+	c.catchup.Tracker.NoteMet(p)
 }
 
 func (c *Chain) closed(p *peer.Peer) {

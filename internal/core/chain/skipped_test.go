@@ -19,6 +19,9 @@ func skippingWorld(t *testing.T, before int) (w *world, n *node, missed []*block
 	n = w.nodes[5]
 	n.kill()
 	missed = w.history(1, 6, 100)
+	// Announcements that are on their way, and the last node's old head, can make the others fetch blocks below their checkpoint.
+	w.nodes[0].alter, w.nodes[1].alter = mute, mute
+	defer func() { w.nodes[0].alter, w.nodes[1].alter = nil, nil }()
 	for _, other := range w.nodes[2:5] {
 		other.restartAt(memfs.New(), positionOf(missed[5]))
 		w.ready(other)

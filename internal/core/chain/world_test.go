@@ -124,6 +124,8 @@ type node struct {
 	reportDelay time.Duration
 	// late is how long it waits for a processor after a timer is due.
 	late time.Duration
+	// crawlDelay and lastCall are what CrawlPace returns.
+	crawlDelay, lastCall time.Duration
 	// untested says that it has yet to check whether it can be dialed.
 	untested bool
 	proxied  bool // its peers reach it through a proxy, and have proven public addresses in distinct subnets
@@ -375,13 +377,13 @@ func (n *node) EachPeer(each func(*peer.Peer)) {
 	}
 }
 
-func (n *node) Crawl([]netip.AddrPort)  {}
-func (n *node) CrawlHeldBack() bool     { return false }
-func (n *node) ResetCrawl()             {}
-func (n *node) EndCrawl()               {}
-func (n *node) Recall(*peer.Peer)       {}
-func (n *node) Probe(*peer.Peer)        {}
-func (n *node) CrawlMissing(*peer.Peer) {}
+func (n *node) Crawl([]netip.AddrPort)               {}
+func (n *node) CrawlPace() (time.Duration, env.Time) { return n.crawlDelay, n.lastCall }
+func (n *node) ResetCrawl()                          {}
+func (n *node) EndCrawl()                            {}
+func (n *node) Recall(*peer.Peer)                    {}
+func (n *node) Probe(*peer.Peer)                     {}
+func (n *node) CrawlMissing(*peer.Peer)              {}
 
 // AllPresent takes the node to know of every node that has ever run.
 func (n *node) AllPresent() bool {

@@ -37,18 +37,5 @@ func Intercept(link *uplink.Scheduler, alter func(to *peer.Peer, m wire.Message)
 
 // alterEach shows alter a message, or each message of a bundle.
 func alterEach(to *peer.Peer, m wire.Message, alter func(*peer.Peer, wire.Message) wire.Message) wire.Message {
-	if _, bundled := m.(*wire.Bundle); !bundled {
-		return alter(to, m)
-	}
-	var kept []wire.Message
-	for _, part := range wire.AppendMessages(nil, m) {
-		altered := alter(to, part)
-		if altered != nil {
-			kept = wire.AppendMessages(kept, altered)
-		}
-	}
-	if len(kept) == 0 {
-		return nil
-	}
-	return &wire.Bundle{Piggybacks: kept[:len(kept)-1], Carrier: kept[len(kept)-1]}
+	return wire.AlterEach(m, func(part wire.Message) wire.Message { return alter(to, part) })
 }

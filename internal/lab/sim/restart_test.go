@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/lab/plan"
@@ -24,5 +25,28 @@ func TestRelaysRelayAgainAfterAllRestart(t *testing.T) {
 	}})
 	if relaying*100 < open*98 || len(verdict.Violations) > 0 {
 		t.Errorf("15 s after the restart, %d of %d relays relay; violations: %+v", relaying, open, verdict.Violations)
+	}
+}
+
+func TestRestart_AMeetingTakesFewPackets(t *testing.T) {
+	t.Parallel()
+	sends := func(restarts int) (all int64, sessions int) {
+		p := small("nodes=120", "votes.rate=0", "blocks.interval=20s", "blocks.size=1000", "duration=8s", "drain=1s")
+		restarted := p.Select(func(n *plan.Node) bool { return !n.Producer && !n.Bootstrap && !n.NAT })[:restarts]
+		p.Faults = []plan.Fault{{Kind: scenario.Kill, At: second, For: second / 10, Nodes: restarted}}
+		r, _ := simulate(t, p, Options{Inspect: func(n *Node) {
+			if slices.Contains(restarted, n.Index()) {
+				sessions += n.Core().Overlay.Status().Sessions
+			}
+		}})
+		for _, n := range r.Nodes {
+			all += n.Traffic.Sends
+		}
+		return all, sessions
+	}
+	calm, _ := sends(0)
+	all, sessions := sends(5)
+	if each := float64(all-calm) / float64(sessions); each > 12.5 {
+		t.Errorf("both ends sent %.1f packets for each of %d sessions", each, sessions)
 	}
 }

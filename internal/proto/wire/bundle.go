@@ -46,3 +46,20 @@ func AppendMessages(messages []Message, m Message) []Message {
 	}
 	return append(messages, m)
 }
+
+// AlterEach shows alter a message, or each message of a Bundle. Both return what to send instead, or nil.
+func AlterEach(m Message, alter func(Message) Message) Message {
+	if _, bundled := m.(*Bundle); !bundled {
+		return alter(m)
+	}
+	var kept []Message
+	for _, part := range AppendMessages(nil, m) {
+		if altered := alter(part); altered != nil {
+			kept = AppendMessages(kept, altered)
+		}
+	}
+	if len(kept) == 0 {
+		return nil
+	}
+	return &Bundle{Piggybacks: kept[:len(kept)-1], Carrier: kept[len(kept)-1]}
+}

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"github.com/larkcast/larkcast/internal/core/chain/log"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 )
 
@@ -26,6 +27,9 @@ type Tracker struct {
 	keys    Places
 
 	start *start // nil while the node is running
+	// met is the peers that have shaken hands in this turn, and meeting asks them.
+	met     []*peer.Peer
+	meeting *env.Timer
 	// trails is what Trails reports, as of the last review.
 	trails bool
 	spared sparing // by the last start
@@ -44,10 +48,12 @@ type Tracker struct {
 
 // newTracker returns a Tracker. Call BeginStart before any event.
 func newTracker(g ground, endings *Endings, wants *Wants, keeper *Keeper, bases *Bases, pursuer *Pursuer, records *Records, keys Places) *Tracker {
-	return &Tracker{
+	tr := &Tracker{
 		ground: g, endings: endings, wants: wants, saver: wants.saver, keeper: keeper, bases: bases,
 		pursuer: pursuer, records: records, keys: keys, sync: &g.node.Sync,
 	}
+	tr.meeting = g.node.Env.NewTimer(tr.askMet)
+	return tr
 }
 
 func (tr *Tracker) phase() log.Phase { return tr.sync.Phase() }

@@ -46,7 +46,8 @@ func (tr *Tracker) KeepGone() {
 }
 
 // pollAgain repeats the exchanges of an initial sync: two panels of those that count, to stay current, and two of
-// those that do not, and the sample. One that took long is repeated that much less often, to leave room for catching up.
+// those that do not, and the sample. One that took long is repeated that much less often, and a node that lags repeats fewer,
+// to leave room for catching up.
 func (tr *Tracker) pollAgain() {
 	now := tr.node.Now()
 	due := slices.DeleteFunc(slices.Clone(tr.heads.Rows()), func(r *peers.Row) bool {
@@ -57,7 +58,7 @@ func (tr *Tracker) pollAgain() {
 	slices.SortStableFunc(due, func(a, b *peers.Row) int { return cmp.Compare(a.Asked, b.Asked) })
 	var asked [2]int
 	for _, r := range due {
-		if kind := log.One(tr.counts(r)); asked[kind] < 2*log.Panel || tr.memory.Sampled(r) {
+		if kind := log.One(tr.counts(r)); asked[kind] < max(log.Several, tr.node.Env.Throttle(2*log.Panel)) || tr.memory.Sampled(r) {
 			asked[kind]++
 			tr.heads.Ask(r.Peer, false)
 		}
@@ -142,7 +143,7 @@ func (tr *Tracker) NoteCaller(p *peer.Peer) {
 // During the wait after the quorum it asks the silent ones again too.
 func (tr *Tracker) askEnrolled() {
 	s := tr.start
-	insist := (tr.phase() >= log.Waiting || s.early.quorum != nil && tr.saver.Withholds()) && !tr.sync.WaitOver(tr.node.Now())
+	insist := s.wait.quorum != nil && !tr.sync.WaitOver(tr.node.Now())
 	var due []*peers.Row
 	for _, r := range tr.heads.Rows() {
 		again := insist && r.State == peers.Silent && !r.Complete
@@ -175,6 +176,7 @@ func (tr *Tracker) roomToAsk() int {
 		return 0
 	case tr.phase() >= log.Waiting || s.watchdog.Stalled(tr.node.Now()):
 		return len(tr.heads.Rows())
+	case !anyComplete && len(tr.heads.Rows())*len(tr.node.Network.Producers) <= manyClaims: // however far ahead they are
 	case s.open > manyClaims || anyHeard && !anyComplete:
 		return log.Panel - tr.heads.Count(func(r *peers.Row) bool { return r.State == peers.Asking || r.State == peers.Answered })
 	case !anyComplete:

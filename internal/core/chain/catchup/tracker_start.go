@@ -6,7 +6,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
-	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
@@ -24,7 +23,7 @@ const (
 // knows or learns of, and ends when all of these hold:
 //
 //  1. The answers that count make a quorum. One counts once the node has saved all that it names.
-//  2. All the others have answered too, or AnswerWait has passed since then. See earlyWait for what counts towards that.
+//  2. All the others have answered too, or AnswerWait has passed since the quorum did. See wait.
 //  3. Nothing that a peer has named is still being served.
 //  4. Nor is a block that has become overdue meanwhile. See overdueWait.
 //
@@ -43,7 +42,7 @@ type start struct {
 	keptStore bool
 
 	reviewed env.Time
-	early    earlyWait
+	wait     wait
 	watchdog Watchdog // of the blocks that first answers have named
 	// lateWatchdog is that of the blocks that latecomers have named. It runs from their answers, and counts once they are admitted.
 	lateWatchdog Watchdog
@@ -126,13 +125,8 @@ func (tr *Tracker) reviewStart() {
 	}
 	tr.reviewInformed()
 	waitsForPeers, waitsForRoom := tr.reviewNamed()
-	if tr.phase() == log.Fetching && tr.quorum(tr.counts) {
-		tr.formQuorum()
+	if quorumFormed := tr.reviewWait(); quorumFormed {
 		return
-	}
-	tr.reviewEarlyWait()
-	if tr.phase() == log.Waiting && !tr.sync.WaitOver(now) && tr.node.Table.CrawlHeldBack() {
-		tr.sync.WaitFrom(now) // the wait begins once all have been called
 	}
 	if waitsForRoom || !waitsForPeers {
 		s.watchdog.Reset(now)
@@ -216,35 +210,6 @@ func (tr *Tracker) awaitsCallers() bool {
 		return listens || len(tr.heads.Rows()) > 0
 	}
 	return tr.memory.IsBootstrapNode() || tr.memory.ReadySubnets(tr.counts) < tr.memory.ReadyNeeded()
-}
-
-// formQuorum begins the wait for the other peers. What kept the quorum away may have kept them away too,
-// so they are all called afresh, and so are holders that had stopped serving.
-func (tr *Tracker) formQuorum() {
-	s, now := tr.start, tr.node.Now()
-	waited := tr.waitedEarly()
-	tr.sync.Advance(log.QuorumSaved)
-	tr.sync.WaitFrom(now - waited)
-	s.watchdog.Reset(now)
-	tr.callOthers(tr.counts)
-	tr.node.ReviewWithin(0)
-}
-
-// callOthers calls the peers that the node remembers, and those that some of a quorum miss.
-func (tr *Tracker) callOthers(inQuorum func(*peers.Row) bool) {
-	tr.node.Table.Crawl(tr.memory.Addresses())
-	// A key's last blocks may be known only to nodes that these peers have lost touch with.
-	if len(tr.node.ListedKeys()) > 0 {
-		var counted []*peer.Peer
-		for _, r := range tr.heads.Rows() {
-			if inQuorum(r) {
-				counted = append(counted, r.Peer)
-			}
-		}
-		for _, p := range tr.node.Sample(counted, log.Several, nil) {
-			tr.node.Table.CrawlMissing(p)
-		}
-	}
 }
 
 // reviewInformed notes when the answers stand for the network. That comes before any of them counts,

@@ -1,49 +1,11 @@
 package catchup
 
 import (
-	"time"
-
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
-	"github.com/larkcast/larkcast/internal/env"
 )
 
 // This file is what an initial sync makes of trusted nodes, beyond giving each a row.
-
-// earlyWait is the part of the wait for the other peers that passes while blocks are withheld for the trusted nodes' seals.
-// No answer that names those can count until then, and the initial sync would wait twice for the same silent nodes.
-type earlyWait struct {
-	quorum       map[*peers.Row]bool // the rows that had answered when it began, or nil
-	since, until env.Time
-}
-
-// reviewEarlyWait begins that wait, or goes on with it.
-func (tr *Tracker) reviewEarlyWait() {
-	s, now := tr.start, tr.node.Now()
-	if tr.phase() != log.Fetching || !tr.saver.Withholds() || !tr.quorum(complete) {
-		return
-	}
-	if s.early.quorum == nil {
-		s.early = earlyWait{quorum: map[*peers.Row]bool{}, since: now}
-		for _, r := range tr.heads.Rows() {
-			s.early.quorum[r] = r.Complete
-		}
-		tr.callOthers(complete)
-	}
-	unasked := func(r *peers.Row) bool { return r.State == peers.Unasked && !r.Peer.Gone }
-	if s.early.until = now; tr.node.Table.CrawlHeldBack() || tr.heads.Count(unasked) > 0 {
-		s.early.since = now // it begins once all have been called
-	}
-}
-
-// waitedEarly returns how long it has lasted, if the answers with which it began have turned out to count.
-func (tr *Tracker) waitedEarly() time.Duration {
-	early := tr.start.early
-	if early.quorum == nil || !tr.quorum(func(r *peers.Row) bool { return early.quorum[r] && tr.counts(r) }) {
-		return 0
-	}
-	return min(early.until-early.since, log.AnswerWait)
-}
 
 // reviewRelayed is reviewNamed for the answers that sentries have relayed. Each renews the wait for service once.
 func (tr *Tracker) reviewRelayed() (waits bool) {

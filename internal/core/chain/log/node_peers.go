@@ -3,9 +3,11 @@ package log
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/trust"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -46,8 +48,8 @@ type Overlay interface {
 	CrawlMissing(*peer.Peer)
 	// AllPresent reports whether all of those have had a session, and no more addresses are on their way.
 	AllPresent() bool
-	// CrawlHeldBack reports whether some of them have yet to be dialed, because the node is short of CPU.
-	CrawlHeldBack() bool
+	// CrawlPace returns for how long in all it has put dials off, and when it first dialed the last node that is still absent, or Never.
+	CrawlPace() (delay time.Duration, lastCall env.Time)
 	// Lookup calls done later with up to count reachable nodes that are closest to a target.
 	Lookup(target uint64, count int, done func([]*peer.Peer))
 }

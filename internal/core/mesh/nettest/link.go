@@ -55,7 +55,7 @@ func (l Link) encode(m wire.Message) (wire.Datagram, bool) {
 		panic(fmt.Sprintf("a host sent a %T of %d bytes, which a session would drop", m, wire.Size(m)))
 	}
 	if l.Alter != nil && *l.Alter != nil {
-		if m = (*l.Alter)(m); m == nil {
+		if m = wire.AlterEach(m, *l.Alter); m == nil {
 			return wire.Datagram{}, false
 		}
 	}

@@ -30,8 +30,7 @@ func (o *Overlay) claimsFor(c *contact) wire.Claims {
 		flagIf(o.crowdedFor(c), wire.Crowded) | flagIf(o.reach.undecided(), wire.Undecided) | c.past
 	told.Flags |= flagIf(o.reach.openToNewPorts(), wire.NewPorts) | flagIf(o.puncher.claimed, wire.Punchable)
 	told.Flags |= flagIf(o.transport.uplink.Congestion().Filtered, wire.Filtered)
-	// A node that is dialed for the table is told so at once, which saves a second ping.
-	c.toldKeep = c.chosen || o.needs(c) || !c.introduced && o.finder.dialing[c.Addr] || o.transport.behindSentries && o.isSentry(c.Addr)
+	c.toldKeep = c.chosen || o.needs(c) || o.likelyChosen(c) || o.transport.behindSentries && o.isSentry(c.Addr)
 	told.Flags |= flagIf(c.toldKeep, wire.Keep) | flagIf(o.private(c), wire.Sentry) | flagIf(c.Twin && o.env.Now()-c.opened < twinFor, wire.Twin)
 	told.Addr = o.reach.addressFor(c)
 	c.toldAddr = told.Addr
@@ -40,6 +39,11 @@ func (o *Overlay) claimsFor(c *contact) wire.Claims {
 		told.Links = o.puncher.links
 	}
 	return told
+}
+
+// likelyChosen reports whether the table has yet to weigh a contact, and will probably take it. Telling it so at once saves a second ping.
+func (o *Overlay) likelyChosen(c *contact) bool {
+	return !c.weighed && (c.keptBefore || o.finder.dialing[c.Addr] || o.self.Shared(c.ID) >= o.table.wide && !o.transport.behindSentries && !c.mayHide())
 }
 
 func (o *Overlay) claimedUpKbit() uint32 { return o.claims.UpKbit }

@@ -46,6 +46,8 @@ type contact struct {
 	chosen     bool
 	guest      bool   // it has one of the guests' places
 	picked     bool   // what plan is about to set chosen to
+	weighed    bool   // plan has seen its claims
+	keptBefore bool   // its last run was in the table
 	toldKeep   bool   // the last claims sent to it had wire.Keep
 	wasFit     bool   // what fit said when it was last looked at
 	run        uint16 // from its claims
@@ -134,6 +136,7 @@ func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) 
 	if earlier != nil && earlier.Addr == addr {
 		last := contactOf(&earlier.Peer)
 		c.expected = c.expected || last.dialable() || last.diedUntested()
+		c.keptBefore = last.toldKeep
 	}
 	return &c.Session
 }

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -14,6 +16,9 @@ import (
 // frugalQuota is how many contacts a frugal node seeks in a cell. More outlast more dead delegates
 // until the table is filled, and each costs a handshake for every cell.
 const frugalQuota = 3
+
+// heavyLag is the lag from which a node has no time for more.
+const heavyLag = 500 * time.Millisecond
 
 // Crawl begins a crawl, or has the nodes that are still absent from one dialed again. It adds
 // the addresses that the overlay has to those given.
@@ -110,8 +115,11 @@ func (o *Overlay) frugal() bool {
 	return o.crawl.open || o.env.Lag() >= heavyLag || o.neighbourLag.QueueDelay() > 0
 }
 
-// CrawlHeldBack reports whether some nodes have yet to be dialed because this one is short of CPU.
-func (o *Overlay) CrawlHeldBack() bool { return o.crawl.heldBack() }
+// CrawlPace returns for how long in all the node has put dials of its crawls off, and when it first dialed the last node
+// that is still absent. That is Never if it has yet to.
+func (o *Overlay) CrawlPace() (delay time.Duration, lastCall env.Time) {
+	return o.crawl.delay, o.crawl.lastCall()
+}
 
 // present reports whether a node of the crawl has a session, or is this one.
 func (o *Overlay) present(n crawlEntry) bool {

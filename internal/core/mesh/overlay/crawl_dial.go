@@ -19,10 +19,6 @@ const (
 	crawlDials = 2
 	// crawlAtOnce leaves half of the session layer's dials to the table.
 	crawlAtOnce = 256
-	// heavyLag is the lag from which only fewAtOnce are under way. Each answer is more work, and makes the next turn longer.
-	heavyLag = 500 * time.Millisecond
-	// fewAtOnce is the limit of dials at heavyLag.
-	fewAtOnce = 32
 	// crawlRecheck is how often the absent nodes are looked for among the sessions, which they may open themselves.
 	crawlRecheck = 100 * time.Millisecond
 )
@@ -65,17 +61,21 @@ type crawl struct {
 	dialing        int
 	named          env.Bucket // dials to addresses that peers have named
 	timer          *env.Timer
+	// delay is for how long dials have waited for the node's pace, up to pacedAt. That is Never while none does.
+	delay   time.Duration
+	pacedAt env.Time
 }
 
 type unreached struct {
 	crawlEntry
-	dials   int // that are left
+	dials   int      // that are left
+	called  env.Time // first, or Never
 	dialing bool
 	reached bool
 }
 
 func newCrawl(s shared, host crawlHost) *crawl {
-	r := &crawl{env: s.env, transport: s.transport, host: host}
+	r := &crawl{env: s.env, transport: s.transport, host: host, pacedAt: env.Never}
 	r.timer = s.env.NewTimer(r.dial)
 	return r
 }
@@ -112,10 +112,14 @@ func (r *crawl) addresses() []netip.AddrPort {
 	return slices.SortedFunc(maps.Keys(r.known), netip.AddrPort.Compare)
 }
 
-// heldBack reports whether some nodes have yet to be dialed because this one is short of CPU.
-func (r *crawl) heldBack() bool {
-	return r.limit() < crawlAtOnce && r.dialing >= fewAtOnce &&
-		slices.ContainsFunc(r.absent, func(a *unreached) bool { return a.dials == crawlDials && !a.Punchable })
+// lastCall returns the latest time at which a node that is still absent was first dialed. It is Never if one has yet to be.
+func (r *crawl) lastCall() (last env.Time) {
+	for _, a := range r.absent {
+		if !a.Punchable {
+			last = max(last, a.called)
+		}
+	}
+	return last
 }
 
 // add puts a node in an open crawl, unless its address has been in it.
@@ -141,39 +145,41 @@ func (r *crawl) recall(n crawlEntry) {
 }
 
 func (r *crawl) markAbsent(n crawlEntry) {
-	a := &unreached{crawlEntry: n, dials: crawlDials}
+	a := &unreached{crawlEntry: n, dials: crawlDials, called: env.Never}
 	r.known[n.Addr], r.absent = a, append(r.absent, a)
 	r.timer.Within(0)
-}
-
-// limit returns how many dials may be under way.
-func (r *crawl) limit() int {
-	if r.env.Lag() >= heavyLag {
-		return fewAtOnce
-	}
-	return crawlAtOnce
 }
 
 // dial strikes off the nodes that are present, and dials the others.
 func (r *crawl) dial() {
 	r.absent = slices.DeleteFunc(r.absent, func(a *unreached) bool { return a.reached || r.host.present(a.crawlEntry) })
+	now := r.env.Now()
+	r.delay, r.pacedAt = r.delay+now-min(r.pacedAt, now), env.Never
 	for _, a := range r.absent {
-		if r.dialing >= r.limit() {
+		if r.dialing >= crawlAtOnce {
 			break
 		}
 		if a.dialing || a.Punchable || a.dials == 0 {
 			continue
 		}
-		if a.Named && !r.named.Take(r.env.Now(), 1, dialsPerSecond, dialBurst) {
+		if a.Named && !r.named.Take(now, 1, dialsPerSecond, dialBurst) {
 			continue
 		}
-		a.dials--
+		if !r.transport.affordUpkeep() {
+			if r.pacedAt = now; a.Named {
+				r.named.Refund(1)
+			}
+			break
+		}
+		a.dials, a.called = a.dials-1, min(a.called, now)
 		a.dialing = r.transport.sessions.Dial(a.Addr, session.Attempts, func(s *session.Session, err error) { r.onDialed(a, s, err) })
 		if a.dialing {
 			r.dialing++
 		}
 	}
-	if len(r.absent) > 0 {
+	if r.pacedAt == now {
+		r.timer.Within(r.transport.upkeepTime(upkeepBurst / 4))
+	} else if len(r.absent) > 0 {
 		r.timer.Within(crawlRecheck)
 	}
 }

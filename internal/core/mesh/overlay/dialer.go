@@ -192,7 +192,7 @@ func (d *dialer) seekPeers() {
 		return
 	}
 	d.roundsFrom = now
-	d.rounds.Reset(0)
+	d.round()
 	d.dialReferral()
 }
 

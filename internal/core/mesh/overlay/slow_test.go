@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -59,7 +60,7 @@ func TestASuspendPingsEveryPeerUnlessTheNodeIsMerelySlow(t *testing.T) {
 }
 
 func TestANodeThatLagsCallsTheCrawlSlowlyAndSaysSo(t *testing.T) {
-	for turn, want := range map[time.Duration]int{time.Millisecond: 200, 1200 * time.Millisecond: fewAtOnce} {
+	for turn, want := range map[time.Duration]int{time.Millisecond: 200, 1200 * time.Millisecond: upkeepBurst + upkeepPerSecond/16/2} {
 		n := settledNet(t, 8)
 		node := n.nodes[1]
 		for range 4 {
@@ -74,9 +75,10 @@ func TestANodeThatLagsCallsTheCrawlSlowlyAndSaysSo(t *testing.T) {
 		}
 		node.Crawl(silent)
 		node.flush()
-		n.run(200 * time.Millisecond)
-		if node.crawl.dialing != want || node.CrawlHeldBack() != (want == fewAtOnce) {
-			t.Errorf("after turns of %v it dials %d, and held back is %v", turn, node.crawl.dialing, node.CrawlHeldBack())
+		n.run(650 * time.Millisecond)
+		delay, lastCall := node.CrawlPace()
+		if dialing := node.crawl.dialing; dialing < want || dialing > want+8 || delay < 250*time.Millisecond || (lastCall == env.Never) != (want < 200) {
+			t.Errorf("after turns of %v it dials %d, with a delay of %v and the last call at %v", turn, dialing, delay, lastCall)
 		}
 	}
 }

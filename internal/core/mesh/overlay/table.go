@@ -71,7 +71,7 @@ func (o *Overlay) plan() {
 		if c.picked != c.chosen {
 			o.setChosen(c, c.picked)
 		}
-		if c.chosen && !c.toldKeep {
+		if c.weighed = c.introduced; c.chosen && (!c.toldKeep || c.RoughRTT) {
 			o.live.tellWithin(c, 0)
 		}
 	}

@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"time"
+
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
@@ -12,6 +14,9 @@ const (
 	requestsPerSecond, requestBurst = 20, 100
 	// A referral can make the node send Hellos to any address, so its dials are limited.
 	dialsPerSecond, dialBurst = 50, 1000
+	// A node meets upkeepPerSecond peers that no block waits for, and a sixteenth of that while it lags. More ends a start
+	// sooner on an idle machine. On a full one it only lengthens the turns, and every step of a block waits for one.
+	upkeepPerSecond, upkeepBurst = 640, 32
 )
 
 // transport is how the parts of the overlay send and dial, with the rate limits that they share.
@@ -22,6 +27,7 @@ type transport struct {
 	behindSentries bool
 	allowed        wire.Transport
 	dials          env.Bucket // to addresses that peers have named
+	upkeep         env.Bucket // dials of the crawl, and to lost peers
 }
 
 func (t *transport) send(to *contact, m wire.Message) { t.uplink.Send(&to.Peer, wire.Control, m) }
@@ -45,6 +51,16 @@ func (t *transport) affordDial() bool {
 		t.env.Count("drop_dial_limit")
 	}
 	return ok
+}
+
+// affordUpkeep charges for a dial that can wait.
+func (t *transport) affordUpkeep() bool {
+	return t.upkeep.Take(t.env.Now(), 1, float64(t.env.Throttle(upkeepPerSecond)), upkeepBurst)
+}
+
+// upkeepTime returns how long some of those take at the present pace.
+func (t *transport) upkeepTime(dials int) time.Duration {
+	return time.Duration(dials) * time.Second / time.Duration(t.env.Throttle(upkeepPerSecond))
 }
 
 // dismiss closes a session and says so. The Bye is sealed at once, while there are keys.

@@ -150,6 +150,7 @@ func (l *Layer) onFinish(from netip.AddrPort, packet []byte) {
 		return
 	}
 	k := &keys{cipher: h.handshake.Cipher(), addr: from, source: l.calledAt, tcp: l.calledByTCP, local: h.local, remote: h.caller.index}
+	k.repeated = h.sent != h.began
 	l.establish(h.handshake.Remote(), abilities, k, l.roundTrip(h.began, h.sent), false)
 }
 

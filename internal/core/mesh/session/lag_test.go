@@ -90,3 +90,16 @@ func TestACrowdOfOldHellosGetsFewKeyExchangesBeforeAnyLagShows(t *testing.T) {
 		t.Errorf("it has passed over %d of %d", dropped, callers)
 	}
 }
+
+func TestReset_ADialUnderWayMakesTheOnlyHandshake(t *testing.T) {
+	w, a, b := connectedPair()
+	w.run(time.Second)
+	a.start("test")
+	b.emit(b.seal())
+	a.dial(b)
+	w.run(time.Second)
+	if shaken := a.env.Counts()["handshakes"]; shaken != 1 {
+		t.Errorf("they shook hands %d times", shaken)
+	}
+	mustTalk(t, a, b)
+}

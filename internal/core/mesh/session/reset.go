@@ -39,6 +39,17 @@ func (l *Layer) sendReset(to netip.AddrPort, index uint32) {
 	}
 }
 
+// meeting reports whether a Hello is on its way to an address, or a handshake there has only just ended. Either gives the peer
+// new keys. A Reset would have it dial too, and both ends would shake hands twice.
+func (l *Layer) meeting(addr netip.AddrPort) bool {
+	now := l.env.Now()
+	if d := l.dials[addr]; d != nil && now-d.sent < firstWait+l.schedDelays() && d.hellos == 1 {
+		return true
+	}
+	s := l.host.SessionAt(addr)
+	return s != nil && now-s.current.made < min(s.RTT, firstWait)+l.schedDelays()
+}
+
 // onReset closes nothing, since a Reset is not authenticated. The handshake finds out the truth.
 func (l *Layer) onReset(from netip.AddrPort, index uint32) {
 	s := l.host.SessionAt(from)

@@ -19,7 +19,13 @@ import (
 // pipe is a socket made of channels.
 type pipe struct {
 	*udptest.Inbox
-	out chan string
+	out   chan string
+	slack *atomic.Int64 // of the latest Wait
+}
+
+func (p pipe) Wait(limit, slack time.Duration) {
+	p.slack.Store(int64(slack))
+	p.Inbox.Wait(limit, slack)
 }
 
 func (p pipe) Write(batch []wire.Datagram) {
@@ -36,8 +42,9 @@ func (pipe) Close() error         { return nil }
 type rig struct {
 	*Driver
 	pipe
-	events []string
-	slept  atomic.Int64 // nanoseconds that the clock has counted and Go's has not
+	events   []string
+	patience time.Duration
+	slept    atomic.Int64 // nanoseconds that the clock has counted and Go's has not
 }
 
 func (r *rig) ReceiveAll(batch []wire.Datagram) {
@@ -49,6 +56,8 @@ func (r *rig) ReceiveAll(batch []wire.Datagram) {
 func (r *rig) OpenAhead([]wire.Datagram, []wire.Opened) {}
 
 func (r *rig) Pump() { r.events = append(r.events, "pump") }
+
+func (r *rig) Patience() time.Duration { return r.patience }
 
 func (r *rig) Flush() env.Time {
 	r.Env.FireTimers()
@@ -63,7 +72,7 @@ func scenario(t *testing.T, play func(t *testing.T, r *rig)) {
 // logged is scenario with a log.
 func logged(t *testing.T, log *slog.Logger, play func(t *testing.T, r *rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{pipe: pipe{udptest.NewInbox(), make(chan string, 1000)}}
+		r := &rig{pipe: pipe{udptest.NewInbox(), make(chan string, 1000), new(atomic.Int64)}}
 		started := time.Now()
 		r.Driver = newDriver(r.pipe, log, func() env.Time { return time.Since(started) + time.Duration(r.slept.Load()) })
 		r.Start(r)
@@ -81,6 +90,18 @@ func (r *rig) do(t *testing.T, f func()) {
 	if err := r.Do(f); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestPatienceOfTheCoreLengthensTheSlack(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		for _, patience := range []time.Duration{0, 5 * Slack, Slack / 2} {
+			r.do(t, func() { r.patience = patience })
+			synctest.Wait()
+			if got := time.Duration(r.slack.Load()); got != max(Slack, patience) {
+				t.Errorf("a patience of %v gave a slack of %v", patience, got)
+			}
+		}
+	})
 }
 
 func TestTimersFireOnTimeWhateverOrderTheyWereSetIn(t *testing.T) {

@@ -127,7 +127,7 @@ func (s *Socket) Wait(limit, slack time.Duration) {
 		now := s.config.Now()
 		limit = min(limit, max(next, in.handedAt+slack, now)-now)
 	}
-	s.Socket.Wait(limit, s.unwatched)
+	s.Socket.Wait(limit, max(s.unwatched, slack))
 }
 
 func (s *Socket) open(now time.Duration, envelope *wire.Datagram) {

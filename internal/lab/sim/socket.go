@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
-	"github.com/larkcast/larkcast/internal/host/driver"
 )
 
 const (
@@ -52,13 +51,13 @@ func (s *socket) fill(now time.Duration, paused bool) {
 	}
 }
 
-// empty forgets the waiting datagrams, once they have been read.
-func (s *socket) empty(now time.Duration) {
+// empty forgets the waiting datagrams, once they have been read. Those that follow closely wait for the slack.
+func (s *socket) empty(now, slack time.Duration) {
 	if s.deafUntil = 0; len(s.waiting) == 0 {
 		return
 	}
-	if now-s.read < driver.Slack*3/2 {
-		s.deafUntil = now + driver.Slack
+	if now-s.read < slack*3/2 {
+		s.deafUntil = now + slack
 	}
 	s.read = now
 	clear(s.waiting)

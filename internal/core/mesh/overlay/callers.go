@@ -1,10 +1,11 @@
 package overlay
 
 import (
-	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"slices"
+
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -37,7 +38,6 @@ func (o *Overlay) serveCallers(served bool) {
 	if served == o.callers.served {
 		return
 	}
-	o.transport.sessions.RationCrowd(served)
 	if o.callers.served = served; o.callers.bySubnet == nil {
 		o.callers.bySubnet = map[session.Subnet]int{}
 	}

@@ -54,7 +54,6 @@ type acceptor struct {
 
 	unproven, proven, cheap, stale env.Bucket
 	subnets                        *[subnetBuckets]env.Bucket
-	crowd                          crowd
 }
 
 // onHello answers a Hello that has waited for some time on this host.
@@ -62,8 +61,7 @@ func (l *Layer) onHello(from netip.AddrPort, packet []byte, waited time.Duration
 	// A node that lags passes over a Hello which its caller has had time to repeat. Key exchanges would
 	// otherwise lengthen its turns until every answer came after the caller had given up. A crowd at its start does that
 	// before any lag is measured, so it takes only a few such Hellos in any case.
-	urgent := l.acceptor.crowd.rationed && packet[helloFlags]&flagUrgent != 0
-	if waited >= firstWait && (l.env.Lag() >= firstWait && !urgent || !l.acceptor.stale.Take(l.env.Now(), 1, stalePerSecond, staleBurst)) {
+	if waited >= firstWait && (l.env.Lag() >= firstWait || !l.acceptor.stale.Take(l.env.Now(), 1, stalePerSecond, staleBurst)) {
 		l.env.Count("drop_handshake_no_time")
 		return
 	}
@@ -75,7 +73,7 @@ func (l *Layer) onHello(from netip.AddrPort, packet []byte, waited time.Duration
 		}
 		return
 	}
-	if !l.affordHello(from, packet, urgent || a.crowd.hasTurn(now, waited)) {
+	if !l.affordHello(from, packet) {
 		return
 	}
 	h := &halfOpen{caller: who, local: l.newIndex(), handshake: l.identity.Handshake(false), began: now, sent: now}
@@ -96,8 +94,8 @@ func (l *Layer) onHello(from netip.AddrPort, packet []byte, waited time.Duration
 	l.sendPacket(from, h.welcome)
 }
 
-// affordHello reports whether a Hello gets a key exchange. If not, it may get a Cookie. inTurn says that the node has time for it.
-func (l *Layer) affordHello(from netip.AddrPort, packet []byte, inTurn bool) bool {
+// affordHello reports whether a Hello gets a key exchange. If not, it may get a Cookie.
+func (l *Layer) affordHello(from netip.AddrPort, packet []byte) bool {
 	a, now := &l.acceptor, l.env.Now()
 	epoch, shown := uint64(now/cookieEpoch), Cookie(packet[helloCookie:])
 	holds := func(epoch uint64) bool {
@@ -105,7 +103,7 @@ func (l *Layer) affordHello(from netip.AddrPort, packet []byte, inTurn bool) boo
 		return subtle.ConstantTimeCompare(shown[:], want[:]) == 1
 	}
 	if shown == (Cookie{}) || !holds(epoch) && !holds(epoch-1) {
-		if inTurn && a.unproven.Take(now, 1, unprovenPerSecond, unprovenBurst) {
+		if a.unproven.Take(now, 1, unprovenPerSecond, unprovenBurst) {
 			return true
 		}
 		if l.takeCheap() {
@@ -115,7 +113,7 @@ func (l *Layer) affordHello(from netip.AddrPort, packet []byte, inTurn bool) boo
 		}
 		return false
 	}
-	if inTurn && a.takeSubnet(now, SubnetOf(from)) && a.proven.Take(now, 1, provenPerSecond, provenBurst) {
+	if a.takeSubnet(now, SubnetOf(from)) && a.proven.Take(now, 1, provenPerSecond, provenBurst) {
 		return true
 	}
 	l.env.Count("drop_handshake_rate")

@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -21,8 +22,17 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// A caller that takes summaries still sends one in residualPolls of its Digests and polls of votes.
-const residualPolls = 30
+const (
+	// A caller that takes summaries still sends one in residualPolls of its Digests and polls of votes.
+	residualPolls = 30
+	// After a restart, three in five callers keep other trusted nodes, and call this one only for startTakes.
+	startTakes = 15 * time.Second
+	// producers is how many callers dial as those do.
+	producers = 20
+)
+
+// These are the overlay's.
+var dialBackoff, crowdedBackoff = env.Backoff{First: time.Second / 2, Last: 4 * time.Second}, env.Backoff{First: 4 * time.Second, Last: 8 * time.Second}
 
 // model is a machine that keeps the latest polls of its whole nodes, for the callers to copy.
 type model struct {
@@ -56,7 +66,7 @@ type crowd struct {
 	byAddr  map[netip.Addr]*caller
 	out     []wire.Datagram
 
-	joined, sent, received atomic.Int64
+	served, producersServed, sent, received atomic.Int64
 }
 
 func newCrowd(trusted ident.Key, m *model) *crowd {
@@ -65,7 +75,7 @@ func newCrowd(trusted ident.Key, m *model) *crowd {
 		trusted: trusted, model: m, byAddr: map[netip.Addr]*caller{},
 	}
 	for i := range *callers {
-		c.env.After(*joining*time.Duration(i)/time.Duration(*callers), func() { c.start(netip.AddrFrom4([4]byte{127, 1, byte(i >> 8), byte(i)})) })
+		c.env.After(*joining*time.Duration(i)/time.Duration(*callers), func() { c.start(i) })
 	}
 	go c.run()
 	return c
@@ -91,23 +101,34 @@ func (c *crowd) run() {
 // caller is one session with the trusted node, and that session's session.Host.
 type caller struct {
 	*crowd
-	addr    netip.Addr
-	layer   *session.Layer
-	session *session.Session
+	addr               netip.Addr
+	layer              *session.Layer
+	session            *session.Session
+	producer, answered bool
+	until              env.Time // when it leaves
 }
 
-func (c *crowd) start(addr netip.Addr) {
+func (c *crowd) start(i int) {
 	_, key, _ := ed25519.GenerateKey(c.env.Entropy) // which never fails
-	n := &caller{crowd: c, addr: addr}
-	n.layer = session.New(session.Config{Env: c.env, Key: key, Network: networkName, Crypto: session.Noise(), Host: n, Send: n.emit})
-	c.byAddr[addr] = n
-	n.dial()
+	n := &caller{crowd: c, addr: netip.AddrFrom4([4]byte{127, 1, byte(i >> 8), byte(i)}), producer: i%(*callers/producers) == 1, until: env.Never}
+	if *restart && c.env.Rand.IntN(5) >= 2 && !n.producer {
+		n.until = c.env.Now() + startTakes
+	}
+	n.layer = session.New(session.Config{
+		Env: c.env, Key: key, Network: networkName, Crypto: session.Noise(), Host: n, Send: n.emit, Urgent: func(netip.AddrPort) bool { return n.producer && !*polling },
+	})
+	c.byAddr[n.addr] = n
+	n.dial(0)
 }
 
-func (n *caller) dial() {
-	n.layer.Dial(address(0), session.Attempts, func(_ *session.Session, err error) {
-		if err != nil {
-			n.env.After(time.Second, n.dial)
+func (n *caller) dial(pause time.Duration) {
+	n.layer.Dial(address(0), session.Attempts-1, func(_ *session.Session, err error) {
+		backoff := dialBackoff
+		if errors.Is(err, session.ErrBusy) && !*polling && !n.producer {
+			backoff = crowdedBackoff
+		}
+		if pause = backoff.Next(pause); err != nil && n.env.Now() < n.until {
+			n.env.After(time.Duration(float64(pause)*(0.75+n.env.Rand.Float64()/2)), func() { n.dial(pause) })
 		}
 	})
 }
@@ -140,6 +161,14 @@ func (n *caller) receive(d wire.Datagram) {
 			n.send(&wire.Pong{Nonce: m.Nonce, Claims: claims(), Observed: address(0)})
 		case *wire.Digest:
 			n.send(&wire.Heads{Nonce: m.Nonce, Ready: true})
+		case *wire.Word:
+			if !n.answered {
+				n.served.Add(1)
+			}
+			if !n.answered && n.producer {
+				n.producersServed.Add(1)
+			}
+			n.answered = true
 		}
 	}
 }
@@ -151,12 +180,19 @@ func (n *caller) ask(kind wire.WordKind, query []byte) {
 func (n *caller) Opened(*session.Session, bool) {
 	digest, tally := func() { n.send(n.model.digest.Load()) }, func() { n.send(n.model.tally.Load()) }
 	keys := func() { n.ask(wire.WordKeys, wire.Marshal(new(wire.KeysQuery))) }
-	n.joined.Add(1)
 	n.send(&wire.Ping{Claims: claims()})
 	n.send(&wire.Find{Target: n.env.Rand.Uint64(), Limit: wire.MaxContacts})
-	digest()
-	keys()
+	n.send(new(wire.Check))
 	n.ask(wire.WordSeals, nil)
+	var first func()
+	first = func() {
+		if !n.answered && n.env.Now() < n.until {
+			digest()
+			keys()
+			n.env.After(600*time.Millisecond+2*n.session.Lag(), first)
+		}
+	}
+	first()
 	if *polling {
 		n.repeat(3*time.Second, digest)
 		n.repeat(2*time.Second, tally)
@@ -167,14 +203,19 @@ func (n *caller) Opened(*session.Session, bool) {
 	n.repeat(20*time.Second, func() { n.send(new(wire.AskSummaries)) })
 	n.repeat(residualPolls*3*time.Second, digest)
 	n.repeat(residualPolls*2*time.Second, tally)
+	if *restart { // the first half minute
+		n.repeat(2*time.Second, tally)
+	}
 }
 
 // repeat is Env.Every with a phase of its own.
 func (n *caller) repeat(period time.Duration, do func()) {
 	var t *env.Timer
 	t = n.env.After(time.Duration(n.env.Rand.Int64N(int64(period))), func() {
-		t.Reset(period)
-		do()
+		if n.env.Now() < n.until {
+			t.Reset(period + n.session.Respite())
+			do()
+		}
 	})
 }
 
@@ -186,5 +227,5 @@ func (n *caller) Admit(ident.ID, netip.AddrPort, *session.Session) *session.Sess
 func (n *caller) Session(ident.ID) *session.Session         { return n.session }
 func (n *caller) SessionAt(netip.AddrPort) *session.Session { return n.session }
 func (n *caller) Renewed(*session.Session, bool)            {}
-func (n *caller) Closed(*session.Session)                   { n.joined.Add(-1) }
+func (n *caller) Closed(*session.Session)                   {}
 func (n *caller) Visited(netip.AddrPort, session.Visit)     {}

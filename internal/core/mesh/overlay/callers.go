@@ -1,11 +1,10 @@
 package overlay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"slices"
-
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -38,6 +37,7 @@ func (o *Overlay) serveCallers(served bool) {
 	if served == o.callers.served {
 		return
 	}
+	o.transport.sessions.RationCrowd(served)
 	if o.callers.served = served; o.callers.bySubnet == nil {
 		o.callers.bySubnet = map[session.Subnet]int{}
 	}

@@ -156,6 +156,7 @@ func (h host) Opened(s *session.Session, dialed bool) {
 	c.dialed, c.serial = dialed, h.roster.opened
 	h.roster.opened++
 	h.roster.insert(c.ID.Top(), c)
+	h.roster.countIn(c.subnet, 1)
 	if now < h.roster.avoided[c.ID.Top()] { // a new session does not clear a record
 		c.Blame(now)
 		c.Blame(now)
@@ -186,6 +187,7 @@ func (h host) Renewed(s *session.Session, dialed bool) {
 func (h host) Closed(s *session.Session) {
 	c, now := contactOf(&s.Peer), h.env.Now()
 	h.roster.remove(c.ID.Top())
+	h.roster.countIn(c.subnet, -1)
 	if h.roster.byAddr[c.indexedAt] == c {
 		delete(h.roster.byAddr, c.indexedAt)
 	}

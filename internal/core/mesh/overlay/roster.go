@@ -19,16 +19,17 @@ import (
 //   - A contact comes and goes only as the session layer opens and closes its session.
 type roster struct {
 	sorted[*contact]
-	env    *env.Env
-	byAddr map[netip.AddrPort]*contact
-	opened uint64 // sessions so far
+	env      *env.Env
+	byAddr   map[netip.AddrPort]*contact
+	bySubnet map[session.Subnet]int
+	opened   uint64 // sessions so far
 	// exempt is the node's own public subnet while it is most of the network, and otherwise zero.
 	exempt  session.Subnet
 	avoided map[uint64]env.Time // until when, by leading ID bits
 }
 
 func newRoster(e *env.Env) *roster {
-	return &roster{env: e, byAddr: map[netip.AddrPort]*contact{}, avoided: map[uint64]env.Time{}}
+	return &roster{env: e, byAddr: map[netip.AddrPort]*contact{}, bySubnet: map[session.Subnet]int{}, avoided: map[uint64]env.Time{}}
 }
 
 func (r *roster) forgetAvoided() {
@@ -97,14 +98,11 @@ func (r *roster) subnetOf(addr netip.AddrPort) session.Subnet {
 }
 
 // sessionsIn counts the sessions with a subnet that limits apply to.
-func (r *roster) sessionsIn(subnet session.Subnet) (count int) {
-	if subnet == 0 {
-		return 0
+func (r *roster) sessionsIn(subnet session.Subnet) int { return r.bySubnet[subnet] }
+
+// countIn adds to those.
+func (r *roster) countIn(subnet session.Subnet, sessions int) {
+	if r.bySubnet[subnet] += sessions; r.bySubnet[subnet] == 0 || subnet == 0 {
+		delete(r.bySubnet, subnet)
 	}
-	for _, c := range r.items {
-		if c.subnet == subnet {
-			count++
-		}
-	}
-	return count
 }

@@ -31,8 +31,10 @@ func (o *Overlay) reviseExemption() {
 		return
 	}
 	o.roster.exempt = home
+	clear(o.roster.bySubnet)
 	for _, c := range o.roster.items {
 		c.subnet = o.roster.subnetOf(c.Addr)
+		o.roster.countIn(c.subnet, 1)
 	}
 	o.cells.invalidateAll()
 	o.replan()

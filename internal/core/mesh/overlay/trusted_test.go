@@ -268,3 +268,31 @@ func TestAListedNodeShedsOnlyItsCallersStalePolls(t *testing.T) {
 		}
 	}
 }
+
+func TestTrusted_OnlyDialsThatConfirmationsNeedAreUrgent(t *testing.T) {
+	t.Parallel()
+	_, listed, others := trustingNet(t, 30)
+	producer, plain := others[0], others[1]
+	producer.Produces = func() bool { return true }
+	if to := listed[0].addr; !producer.urgent(to) || !listed[1].urgent(to) || plain.urgent(to) || producer.urgent(plain.addr) {
+		t.Errorf("the producer: %v, a listed node: %v, a plain one: %v", producer.urgent(to), listed[1].urgent(to), plain.urgent(to))
+	}
+}
+
+func TestTrusted_ASessionThatNothingWaitsForIsNotWatched(t *testing.T) {
+	t.Parallel()
+	n, listed, others := trustingNet(t, 30)
+	node := others[0]
+	spare := listed[slices.IndexFunc(listed, func(l *testNode) bool { return !node.keeps(l) })]
+	node.Turn(func() { node.CallTrusted(spare.key()) })
+	n.run(dialedFor + tickPeriod)
+	sent := 0
+	n.tap = func(from *testNode, d wire.Datagram) {
+		if from == node && d.Addr == spare.addr {
+			sent++
+		}
+	}
+	if n.run(20 * time.Second); sent > 2 {
+		t.Errorf("it has sent %d datagrams", sent)
+	}
+}

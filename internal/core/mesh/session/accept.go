@@ -54,6 +54,7 @@ type acceptor struct {
 
 	unproven, proven, cheap, stale env.Bucket
 	subnets                        *[subnetBuckets]env.Bucket
+	crowd                          crowd
 }
 
 // onHello answers a Hello that has waited for some time on this host.
@@ -61,7 +62,8 @@ func (l *Layer) onHello(from netip.AddrPort, packet []byte, waited time.Duration
 	// A node that lags passes over a Hello which its caller has had time to repeat. Key exchanges would
 	// otherwise lengthen its turns until every answer came after the caller had given up. A crowd at its start does that
 	// before any lag is measured, so it takes only a few such Hellos in any case.
-	if waited >= firstWait && (l.env.Lag() >= firstWait || !l.acceptor.stale.Take(l.env.Now(), 1, stalePerSecond, staleBurst)) {
+	urgent := l.acceptor.crowd.rationed && packet[helloFlags]&flagUrgent != 0
+	if waited >= firstWait && (l.env.Lag() >= firstWait && !urgent || !l.acceptor.stale.Take(l.env.Now(), 1, stalePerSecond, staleBurst)) {
 		l.env.Count("drop_handshake_no_time")
 		return
 	}
@@ -73,7 +75,7 @@ func (l *Layer) onHello(from netip.AddrPort, packet []byte, waited time.Duration
 		}
 		return
 	}
-	if !l.affordHello(from, packet) {
+	if !l.affordHello(from, packet, urgent || a.crowd.hasTurn(now, waited)) {
 		return
 	}
 	h := &halfOpen{caller: who, local: l.newIndex(), handshake: l.identity.Handshake(false), began: now, sent: now}
@@ -94,8 +96,8 @@ func (l *Layer) onHello(from netip.AddrPort, packet []byte, waited time.Duration
 	l.sendPacket(from, h.welcome)
 }
 
-// affordHello reports whether a Hello gets a key exchange. If not, it may get a Cookie.
-func (l *Layer) affordHello(from netip.AddrPort, packet []byte) bool {
+// affordHello reports whether a Hello gets a key exchange. If not, it may get a Cookie. inTurn says that the node has time for it.
+func (l *Layer) affordHello(from netip.AddrPort, packet []byte, inTurn bool) bool {
 	a, now := &l.acceptor, l.env.Now()
 	epoch, shown := uint64(now/cookieEpoch), Cookie(packet[helloCookie:])
 	holds := func(epoch uint64) bool {
@@ -103,7 +105,7 @@ func (l *Layer) affordHello(from netip.AddrPort, packet []byte) bool {
 		return subtle.ConstantTimeCompare(shown[:], want[:]) == 1
 	}
 	if shown == (Cookie{}) || !holds(epoch) && !holds(epoch-1) {
-		if a.unproven.Take(now, 1, unprovenPerSecond, unprovenBurst) {
+		if inTurn && a.unproven.Take(now, 1, unprovenPerSecond, unprovenBurst) {
 			return true
 		}
 		if l.takeCheap() {
@@ -113,7 +115,7 @@ func (l *Layer) affordHello(from netip.AddrPort, packet []byte) bool {
 		}
 		return false
 	}
-	if a.takeSubnet(now, SubnetOf(from)) && a.proven.Take(now, 1, provenPerSecond, provenBurst) {
+	if inTurn && a.takeSubnet(now, SubnetOf(from)) && a.proven.Take(now, 1, provenPerSecond, provenBurst) {
 		return true
 	}
 	l.env.Count("drop_handshake_rate")

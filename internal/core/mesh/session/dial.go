@@ -105,6 +105,9 @@ func (l *Layer) dial(addr netip.AddrPort, attempts int, how call, done func(*Ses
 	if d == nil {
 		d = &dial{addr: addr, handshake: l.identity.Handshake(true), began: l.env.Now(), wait: firstWait, attempts: attempts, how: how}
 		hello := newPacket(kindHello, l.newIndex(), helloSize)[:helloNoise]
+		if l.urgent != nil && l.urgent(addr) {
+			hello[helloFlags] = flagUrgent
+		}
 		payload := make([]byte, helloPadding)
 		if (how == callPublic || how == callUDP) && l.isStrangerAt(addr) {
 			payload[0] = flagPublic

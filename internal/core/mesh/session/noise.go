@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"hash"
 	"io"
 	"net/netip"
 	"slices"
@@ -33,10 +34,10 @@ var (
 type noiseCrypto struct{}
 
 type noiseIdentity struct {
-	config       noise.Config
-	certificate  []byte // the Ed25519 key, and its signature on the static key
-	cookieSecret [32]byte
-	parser       wire.Parser // all sessions share it, so it stays in the cache
+	config      noise.Config
+	certificate []byte      // the Ed25519 key, and its signature on the static key
+	cookies     hash.Hash   // keyed with a secret
+	parser      wire.Parser // all sessions share it, so it stays in the cache
 }
 
 func (noiseCrypto) Identity(key ed25519.PrivateKey, prologue []byte, entropy io.Reader) Identity {
@@ -49,7 +50,9 @@ func (noiseCrypto) Identity(key ed25519.PrivateKey, prologue []byte, entropy io.
 		},
 		certificate: slices.Concat(public[:], ed25519.Sign(key, signedStatic(static.Public))),
 	}
-	must(io.ReadFull(entropy, id.cookieSecret[:]))
+	var secret [32]byte
+	must(io.ReadFull(entropy, secret[:]))
+	id.cookies = hmac.New(sha256.New, secret[:])
 	return id
 }
 
@@ -70,9 +73,10 @@ func (id *noiseIdentity) Handshake(initiator bool) Handshake {
 }
 
 func (id *noiseIdentity) Cookie(addr netip.AddrPort, epoch uint64) Cookie {
-	mac := hmac.New(sha256.New, id.cookieSecret[:])
-	mac.Write(addr.AppendTo(binary.BigEndian.AppendUint64(nil, epoch)))
-	return Cookie(mac.Sum(nil))
+	buf := make([]byte, 0, sha256.BlockSize)
+	id.cookies.Reset()
+	id.cookies.Write(addr.AppendTo(binary.BigEndian.AppendUint64(buf, epoch)))
+	return Cookie(id.cookies.Sum(buf))
 }
 
 func (*noiseIdentity) Header(d wire.Datagram) (Header, bool) {

@@ -25,6 +25,7 @@ import (
 const (
 	// A caller that takes summaries still sends one in residualPolls of its Digests and polls of votes.
 	residualPolls = 30
+	behindNAT     = 0.28
 	// After a restart, three in five callers keep other trusted nodes, and call this one only for startTakes.
 	startTakes = 15 * time.Second
 	// producers is how many callers dial as those do.
@@ -200,7 +201,10 @@ func (n *caller) Opened(*session.Session, bool) {
 		return
 	}
 	n.send(new(wire.AskSummaries))
-	n.repeat(20*time.Second, func() { n.send(new(wire.AskSummaries)) })
+	n.repeat(time.Minute, func() { n.send(new(wire.AskSummaries)) })
+	if n.env.Rand.Float64() < behindNAT {
+		n.repeat(30*time.Second, func() { n.send(new(wire.Keepalive)) }) // two between renewals
+	}
 	n.repeat(residualPolls*3*time.Second, digest)
 	n.repeat(residualPolls*2*time.Second, tally)
 	if *restart { // the first half minute

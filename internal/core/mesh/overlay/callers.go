@@ -69,6 +69,13 @@ func (cs *callers) release(c *contact) {
 	c.place = place{}
 }
 
+// OnlyCalls reports whether a peer has a caller's place, is in no part of the table, and cannot be dialed.
+// Nothing but its own questions depends on such a peer, and a listed node has thousands.
+func (o *Overlay) OnlyCalls(p *peer.Peer) bool {
+	c := contactOf(p)
+	return c.place.taken && !c.chosen && !c.dialable() && !c.listed
+}
+
 // named reports whether the operator has named a key, as a private peer or a trusted node.
 func (o *Overlay) named(key ident.Key) bool {
 	return slices.Contains(o.privateKeys, key) || o.trustedNode(key) != nil

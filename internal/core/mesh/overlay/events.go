@@ -11,7 +11,7 @@ import (
 // keepalives, so that costs nothing. A contact in a higher cell is known to few of this node's other peers.
 func (o *Overlay) watchesAlone(c *contact) bool {
 	if !c.Reachable {
-		return true
+		return !o.OnlyCalls(&c.Peer)
 	}
 	return c.chosen && slices.ContainsFunc(o.cells.all, func(cell *cell) bool { return !cell.whole && cell.tree.Contains(c.ID) })
 }

@@ -296,3 +296,15 @@ func TestTrusted_ASessionThatNothingWaitsForIsNotWatched(t *testing.T) {
 		t.Errorf("it has sent %d datagrams", sent)
 	}
 }
+
+func TestTrusted_AListedNodeDoesNotWatchItsCallersBehindNAT(t *testing.T) {
+	t.Parallel()
+	_, listed, _ := trustingNet(t, 150)
+	trusted := listed[0]
+	for _, chosen := range []bool{false, true} {
+		c := trusted.roster.randomContact(func(c *contact) bool { return c.place.taken && !c.Reachable && c.chosen == chosen })
+		if trusted.watchesAlone(c) != chosen {
+			t.Errorf("in the table: %v, watched: %v", chosen, !chosen)
+		}
+	}
+}

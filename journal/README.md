@@ -180,6 +180,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [block-path](block-path.md) | what a block costs a node: our own erasure coder, reused memory and fewer wake-ups |
 | [fewer-packets](fewer-packets.md) | joined stripes, rare pings, and fewer announcements and probes |
 | [api](api.md) | timing the interfaces; why a pending publish is 504 |
+| [interfaces-against-the-release](interfaces-against-the-release.md) | publishing and following in four ways, beside `dfdd41a6`; the sync that the Rust producer pays |
 | [flight-memory](flight-memory.md) | how long the push keeps a block's shreds |
 | [group-commit](group-commit.md) | saving the waiting drafts of a key with the same syncs |
 | [batch-size](batch-size.md) | how many bytes share a sync |
@@ -351,6 +352,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `majority-of-witnesses` | `920cbc4` | [quorums](quorums.md) |
 | `tcp-members-last`, `tcp-pace-by-claim` | `0cb8b05a` | [tcp](tcp.md) |
 | `tcp-cut-on-a-jam` | `5e1d5293` | [tcp](tcp.md) |
+| `spare-waits-for-full-connections`, `waiting-for-room-cuts-the-rate` | `dec2631d` | [a producer on TCP](bugs/producer-on-tcp-overfills-its-uplink.md#a-second-look-did-not-find-the-regression) |
 | `tcp-series-variants` | the commit that adds it | [a producer on TCP](bugs/producer-on-tcp-overfills-its-uplink.md) |
 | `one-witness` | `efe9de0` | [removed-producers](removed-producers.md) |
 | `votes-probe-the-uplink` | `b29a8db` | [votes-loud-voter](votes-loud-voter.md) |

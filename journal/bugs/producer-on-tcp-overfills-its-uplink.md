@@ -39,3 +39,24 @@ A, B and C together are the place to go on from.
 
 A tester (a model) found that holding pushes for a full connection makes this begin earlier. At 25 Mbit/s and 4.5 MB every 3 s, repairs rose from under 0.1 copies to 0.16 to 0.37. The median block took 4.3 to 5.2 s in 3 of 8 runs, against 2.0 to 2.6 s on `dfdd41a6`. None was late, and with `up_mbit` it took 1.8 s.
 By reading, held stripes leave the queues, so spare ones take the overrated link. The holding stays: it is better at 4 and 6 Mbit/s, behind two sentries, with a paused peer and for a hub.
+
+### A second look did not find the regression
+
+The same acceptance script on real nodes, for 45 to 72 s, up to 16 networks at once on three cores. The variants ran beside each other.
+
+| build | runs | median block, s | repair, in copies |
+| --- | --- | --- | --- |
+| `dfdd41a6` | 1 | 4.2 | 0.18 |
+| the product | 13 | 2.1 to 2.6 | 0.01 to 0.17 |
+| with no holding | 6 | 2.0 to 2.4, and once each 3.3 and 10.4 | 0 to 0.57 |
+| S | 4 | 2.0 to 2.3 | 0.02 to 0.08 |
+| S, and held pushes count in the backlog | 4 | 2.1 | 0 to 0.07 |
+| Spare stripes for TCP wait while two connections are full ([patch](../alternatives/spare-waits-for-full-connections.patch)) | 6 | 2.1 to 2.6 | 0.02 to 0.09 |
+| The same while one is | 6 | 2.1 to 2.5 | 0.02 to 0.16 |
+| A standing delay cuts the rate if data waited for several connections ([patch](../alternatives/waiting-for-room-cuts-the-rate.patch)) | 1 | 2.4 | 0.14 |
+
+So the slow runs come with and without the holding. With 5.6 MB, the product, no holding and S in both forms all took 4.4 to 6.0 s.
+None was kept. S gains little, and lets one paused peer hold up the spare stripes that would replace its own.
+
+A trace shows why the rate stays at 1.4 times the link. Each probe crosses another connection, and their delays differ so much that one series' slope is between -1 and 1 on a link that is always full.
+A rule on one series cannot be both quick and right. The bytes that all connections have taken over a second or so would be a better measure. That was not built.

@@ -20,4 +20,4 @@ It sends a request ID and no number, and keeps no state. A try is marked as a re
 
 ## Cost
 
-The node records each request's ID. A first block saves the call for the status.
+The node records each request's ID, with [a third sync](../interfaces-against-the-release.md): a submit of 1 KB takes 2.1 ms in place of 1.6. A first block saves the call for the status.

@@ -15,10 +15,13 @@ import (
 
 // Decode fills the struct that into points to. Its errors name the line or the key, and the fix.
 func Decode(text []byte, into any) error {
-	if err := Check(text); err != nil {
-		return err
-	}
 	meta, err := toml.Decode(string(text), into)
+	// Check parses the text again, which is dear for a long list of keys. Two spellings of one name take a capital.
+	if err != nil || !utf8.Valid(text) || slices.ContainsFunc(meta.Keys(), hasCapitals) {
+		if err := Check(text); err != nil {
+			return err
+		}
+	}
 	if err != nil {
 		return explain(err)
 	}
@@ -30,6 +33,10 @@ func Decode(text []byte, into any) error {
 			unknown[0].String(), strings.Join(keysBeside(reflect.TypeOf(into), unknown[0]), ", "))
 	}
 	return nil
+}
+
+func hasCapitals(key toml.Key) bool {
+	return slices.ContainsFunc(key, func(name string) bool { return name != strings.ToLower(name) })
 }
 
 // Check refuses text that is not TOML, or that gives one key twice in different cases. The decoder

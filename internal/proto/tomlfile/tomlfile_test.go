@@ -1,6 +1,9 @@
 package tomlfile
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestAnUnknownKeyIsShownBesideTheKeysOfItsTable(t *testing.T) {
 	type file struct {
@@ -26,12 +29,17 @@ func TestOneKeyInTwoCasesIsRefusedInAnyTable(t *testing.T) {
 		"up = 1\nUP = 2":                     true,
 		"[limits]\nup = 1\nUp = 2":           true,
 		"[[link]]\nup = 1\nUp = 2":           true,
+		"A.up = 1\na.down = 2":               true,
+		"a = [[{b = {up = 1, Up = 2}}]]":     true,
 		"link = [{up = 1, Up = 2}]":          true,
 		"[[link]]\nup = 1\n[[Link]]\nup = 2": true,
 		"[[link]]\nup = 1\n[[link]]\nUp = 2": false,
 	} {
 		if err := Check([]byte(text)); (err != nil) != refused {
 			t.Errorf("%q: %v", text, err)
+		}
+		if err := Decode([]byte(text), new(map[string]any)); (err != nil && strings.Contains(err.Error(), "are one key")) != refused {
+			t.Errorf("decoding %q: %v", text, err)
 		}
 	}
 }

@@ -60,7 +60,7 @@ type child struct {
 func Serve(ctx context.Context, control io.Reader, reports io.Writer) error {
 	orders := json.NewDecoder(control)
 	var s setup
-	if err := orders.Decode(&s); err != nil || s.Topology == nil {
+	if err := orders.Decode(&s); err != nil || s.Topology.Topology == nil {
 		return fmt.Errorf("only the lab starts this command (%v)", err) //nolint:errorlint // err may be nil
 	}
 	config, err := s.daemon()
@@ -118,7 +118,7 @@ func (s *setup) daemon() (daemon.Config, error) {
 func newChild(s *setup, reports io.Writer) *child {
 	c := &child{classic: s.Classic, transport: s.Transport, clock: clock.New(s.Zero), filter: misbehave.New(s.Key), reports: gob.NewEncoder(reports)}
 	c.shaper = shaper.New(shaper.Config{
-		Topology: s.Topology, Node: s.Node, Directory: newDirectory(s.Layout),
+		Topology: s.Topology.Topology, Node: s.Node, Directory: newDirectory(s.Layout),
 		Run: uint32(s.Zero.UnixMicro()), Now: c.clock.Now, MaxPacket: s.MaxPacket,
 	})
 	c.places = s.Topology.Places

@@ -1,6 +1,9 @@
 package run
 
 import (
+	"bytes"
+	"encoding/gob"
+	"encoding/json"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/link"
@@ -29,7 +32,7 @@ type setup struct {
 	Node             int
 	Key              ident.Key
 	Layout           layout
-	Topology         *link.Topology
+	Topology         packedTopology
 	Zero             time.Time // of the clock
 	Folder           string
 	NetworkFile      string
@@ -41,6 +44,35 @@ type setup struct {
 	MaxPacket        int
 	Pool             *poolSetup // nil without a [mempool]
 	Settings         settings
+}
+
+// packedTopology is a topology whose places travel with gob. As JSON, ten thousand take 13 ms of each start.
+type packedTopology struct{ *link.Topology }
+
+type topologyParts struct {
+	Rest   link.Topology
+	Places []byte
+}
+
+// MarshalJSON implements json.Marshaler.
+func (t packedTopology) MarshalJSON() ([]byte, error) {
+	var places bytes.Buffer
+	if err := gob.NewEncoder(&places).Encode(t.Places); err != nil {
+		return nil, err
+	}
+	parts := topologyParts{*t.Topology, places.Bytes()}
+	parts.Rest.Places = nil
+	return json.Marshal(parts)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (t *packedTopology) UnmarshalJSON(text []byte) error {
+	var parts topologyParts
+	if err := json.Unmarshal(text, &parts); err != nil {
+		return err
+	}
+	t.Topology = &parts.Rest
+	return gob.NewDecoder(bytes.NewReader(parts.Places)).Decode(&t.Places)
 }
 
 // settings is what the lab changes in a running child.

@@ -52,6 +52,16 @@ The 24 runs had a build that also counted trains towards a trial's bytes.
 A round of pings for each trial, and for each cut by 1.4 times under such votes. Behind those policers a node gets 52% of the votes, where it got 53%.
 Five of the 12 runs have a block of over 10 s, as before, but two of the five are others.
 
+## A third cause
+
+The case still failed in 2 of 37 runs on two busy cores. A developer (a model) logged each train, cut and trial of one. Both trials had been charged as failed, though neither had met a bottleneck, so the third dip's limit stayed for 7 s.
+
+- The first was cut in the moment at which it began. A gap in a peer's counters shows only with its next datagram, so the dip's last losses came to light after the trial had started.
+- The second had carried four fifths of its bytes when the next dip came.
+
+A trial now ignores each flow's gap from before its start, and is charged only for the part that has not passed. `TestTrial_IsNotFailedByEarlierLosses` and `TestTrial_ThatANewDipCutsShortLeavesRoomForMore` failed before.
+The cost is more trials behind a policer with a large burst: twice as many if that lets a second of the votes pass.
+
 ## Found on the way, and open
 
 Neither is traced, and no fix was tried.

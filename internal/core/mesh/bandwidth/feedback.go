@@ -169,7 +169,7 @@ func (t *turn) count(m *wire.Arrivals) bool {
 func (e *Estimator) sampleArrival(from *peer.Peer, n, bytes int, at env.Time) {
 	in, lost := &e.flows.Of(from).in, 0
 	// An older gap may be from any time. On a node that lags, it is the socket that has overflowed.
-	if at-in.at < witnessHalfLife && from.Skipped > 0 && !e.lagging() {
+	if at-in.at < witnessHalfLife && in.at >= e.trials.began && from.Skipped > 0 && !e.lagging() {
 		lost = int(min(from.Skipped, maxMissing))
 	}
 	if from.Overtaken {

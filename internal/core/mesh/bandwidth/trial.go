@@ -5,17 +5,19 @@ import "github.com/larkcast/larkcast/internal/env"
 // trials bounds how often the node does without a limit of its downlink, to see whether the bottleneck is still there.
 // A train cannot tell a link that has recovered from a policer that lets it pass. The votes can: their loss sets the limit again.
 type trials struct {
-	failed env.Bucket // charged with each until it has passed
-	// toPass is the bytes of data that have yet to come for that, or zero if none is under way.
-	toPass int
+	failed env.Bucket // charged with each, less the part of it that has passed
+	// toPass is the bytes of data that have yet to come, of size in all, or zero if none is under way.
+	toPass, size int
+	// began is when the latest did. Datagrams that were sent before then say nothing of it.
+	began env.Time
 }
 
-// carried takes data that has come.
+// carried takes data that has come. A policer fails a trial at once, so a loss after most of one is likelier a new fall.
 func (t *trials) carried(bytes int) {
-	if t.toPass > 0 && bytes >= t.toPass {
-		t.failed.Refund(1)
+	if passed := min(bytes, t.toPass); passed > 0 {
+		t.failed.Refund(float64(passed) / float64(t.size))
+		t.toPass -= passed
 	}
-	t.toPass = max(t.toPass-bytes, 0)
 }
 
 // withholdsVotes reports whether a direction is the downlink, and has a limit from loss for which peers may leave out votes.
@@ -28,7 +30,10 @@ func (e *Estimator) withholdsVotes(d *direction) bool {
 func (e *Estimator) tryWithoutLimit(came float64) {
 	now, demand := e.env.Now(), e.traffic.VoteDemand()
 	if alikeShare*came > max(demand, e.down.sustained(now)) && e.trials.failed.Take(now, 1, 1/longestHold.Seconds(), mostTries) {
-		e.down.until, e.trials.toPass = 0, int(demand*fullFor.Seconds())
+		t := &e.trials
+		t.size, t.began = int(demand*fullFor.Seconds()), now
+		e.down.until, t.toPass = 0, t.size
+		e.down.acquit(now)
 		e.Tell()
 	}
 }

@@ -22,6 +22,42 @@ func (r *rig) dip(seen bool, then pipe) {
 	r.down, seen = then, true
 }
 
+// votes has the peers send 4,000 datagrams a second.
+func (r *rig) votes(d time.Duration) {
+	for i := range int(4 * d / ms) {
+		far := r.peers[i%len(r.peers)]
+		r.clock.After(time.Duration(i)*ms/4, func() { far.link.Send(far.tested, wire.Votes, shred) })
+	}
+	r.run(d)
+}
+
+func TestTrial_ThatANewDipCutsShortLeavesRoomForMore(t *testing.T) {
+	healthy := pipe{mbit: 100, queue: 1 << 20}
+	r := settled(1, healthy, healthy)
+	r.clock.Every(200*ms, r.DownlinkLimits)
+	for dip := range 2 * mostTries {
+		r.dip(false, healthy)
+		if r.run(4 * time.Second); r.mbits()[1] < 70 {
+			t.Fatalf("%v Mbit/s after dip %d", r.mbits(), dip)
+		}
+		r.votes(1500 * ms)
+	}
+}
+
+func TestTrial_IsNotFailedByEarlierLosses(t *testing.T) {
+	healthy := pipe{mbit: 100, queue: 1 << 20}
+	r := settled(1, healthy, healthy)
+	r.traffic.VoteDemand = func() float64 { return 35 * wire.Mbit }
+	r.down = pipe{mbit: 2, queue: 25_000}
+	r.votes(time.Second)
+	r.run(150 * ms) // the queue empties, and the last losses have yet to show
+	r.down = healthy
+	r.tryWithoutLimit(100 * wire.Mbit)
+	if r.votes(100 * ms); r.Estimator.down.limits(r.clock.Now()) {
+		t.Errorf("the limit is back, at %v Mbit/s", r.mbits())
+	}
+}
+
 func TestALimitThatWithholdsVotesEndsWithItsBottleneck(t *testing.T) {
 	for seen, dips := range map[bool]int{false: mostTries, true: 2 * mostTries} {
 		seeds(t, fmt.Sprint("seen=", seen), func(t *testing.T, seed byte) {
@@ -37,11 +73,7 @@ func TestALimitThatWithholdsVotesEndsWithItsBottleneck(t *testing.T) {
 				if r.run(4 * time.Second); r.mbits()[1] < 70 {
 					t.Fatalf("seed %d: %v Mbit/s after dip %d", seed, r.mbits(), dip)
 				}
-				for i := range 10_000 { // the votes of 2.5 s
-					far := r.peers[i%len(r.peers)]
-					r.clock.After(time.Duration(i)*ms/4, func() { far.link.Send(far.tested, wire.Votes, shred) })
-				}
-				r.run(2500 * ms)
+				r.votes(2500 * ms)
 			}
 		})
 	}

@@ -22,7 +22,7 @@ Bridges announce themselves, so a neighbourhood can keep them to four without a 
 
 A holder's death looks like a rift to whoever notices it first. So the narrow node must have heard its anchor in the last 1.5 s, and otherwise pings it.
 
-Two sets of holders whose common peers all lack the room stay apart, and [are not told of their losses](bugs/members-without-a-bridge-lose-votes-untold.md).
+Two sets of holders whose common peers all lack the room stay apart. The smaller [refuses casts and reports its losses](bugs/members-without-a-bridge-lose-votes-untold.md).
 
 ## What this round's fixes of votes cost
 

@@ -779,6 +779,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Votes
 
+- [A member whose only peers were behind NAT lost its votes untold](member-among-nat-peers-loses-its-votes.md)
 - [The checker blamed a voter for refusing casts while all its peers had wrong clocks](all-peers-have-wrong-clocks.md)
 - [The example chain could stop with one validator dead and one behind](bft-deadlock.md)
 - [A brief outage held a voter's blocks back for as long as it voted](brief-outage-throttles-a-voters-blocks.md)
@@ -808,7 +809,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [No rule held lost votes to their counters](lost-votes-unchecked.md)
 - [One voter kept the judge from all the others](loud-voter-fills-the-judges-queue.md)
 - [A member that reached no holder lost all votes in silence](member-reaches-no-holder.md)
-- [Members without a bridge lose votes in silence](members-without-a-bridge-lose-votes-untold.md) (open)
+- [Members without a bridge lost votes in silence](members-without-a-bridge-lose-votes-untold.md)
 - [Two unready members got no bridge](unready-members-get-no-bridge.md)
 - [A member behind one bridge lost a fifth of the votes](one-bridge-starves-its-member.md)
 - [`VoteStream.Next` showed a loss of unknown size as none](next-shows-a-loss-as-none.md)

@@ -79,6 +79,29 @@ func TestBridge_JoinsMembersThatReachOnlyNarrowPeers(t *testing.T) {
 	}
 }
 
+func TestBridge_CanBeBehindNAT(t *testing.T) {
+	t.Parallel()
+	for _, members := range []int{1, 2} {
+		w, fast, slow, apart := tieredWorld(t, members, 100*mbit)
+		for _, n := range slow {
+			n.BehindNAT = true
+			for _, other := range w.nodes {
+				if other != n {
+					other.view[n].Reachable = false
+				}
+			}
+		}
+		anchorAt(fast[0], slow)
+		estrange(apart, fast)
+		w.run(2 * Window)
+		cast := w.vote([]*node{fast[0], apart[0]}, 50, 2*retention)
+		w.run(tellingTime)
+		if w.expect(slices.Concat(fast, apart), cast, 1); countHolders(slow) > holdersEach {
+			t.Errorf("%d members: %d narrow nodes have become holders", members, countHolders(slow))
+		}
+	}
+}
+
 func TestBridge_CastsAreRefusedIfNoPeerHasRoom(t *testing.T) {
 	t.Parallel()
 	w, fast, _, apart := tieredWorld(t, 1, mbit/4)
@@ -131,13 +154,25 @@ func TestBridge_AMemberThatFallsBehindGetsMore(t *testing.T) {
 }
 
 func TestBridge_MembersWithoutOneLoseNothingUntold(t *testing.T) {
-	knownbug.Expect(t, "no report covers")
 	t.Parallel()
-	w, fast, slow, apart := tieredWorld(t, 2, mbit/4)
+	loseWithoutABridge(t, 2, false)
+}
+
+// Each side has enough holders, and half of the narrow nodes name one of each.
+func TestBridge_EqualSidesWithoutOneLoseNothingUntold(t *testing.T) {
+	knownbug.Expect(t, "no report covers")
+	loseWithoutABridge(t, 6, true)
+}
+
+func loseWithoutABridge(t *testing.T, members int, split bool) {
+	w, fast, slow, apart := tieredWorld(t, members, mbit/4)
 	w.vote(fast, 400, Window)
-	anchorAt(fast[0], slow)
+	if anchorAt(fast[0], slow); split {
+		anchorAt(apart[0], slow[:len(slow)/2])
+	}
 	estrange(apart, fast)
-	var theirs, own []string
+	var theirs []string
+	own := w.vote(apart[:1], 1000, time.Millisecond) // before the member can have noticed
 	for range 20 {
 		theirs = append(theirs, w.vote(fast, 400, time.Second)...)
 		if data := w.ballot(128); apart[0].cast(data) == nil {

@@ -116,7 +116,9 @@ func (o *outbox) hand(p *ownBatch) {
 func (cs *firstHops) choose(votes []*wire.Vote, again bool) *peer.Peer {
 	last := cs.outbox.votes[votes[0]].ownBatch // in which they failed to get out, or nil
 	relays := takers(cs.relay.router.Cell(ident.Subtree{}).Relays, votes)
-	if slices.ContainsFunc(cs.outbox.members(), cs.outbox.fit) {
+	if outlets := takers(cs.relay.interest.bridge.outlets, votes); len(outlets) > 0 {
+		relays = outlets
+	} else if slices.ContainsFunc(cs.outbox.members(), cs.outbox.fit) {
 		relays = slices.DeleteFunc(relays, func(p *peer.Peer) bool { return !cs.outbox.fit(p) })
 	}
 	// On a congested uplink the miss was hardly the first hop's fault, and few others may have been seen to work.
@@ -460,7 +462,7 @@ func (r *repairs) lacked(by *peer.Peer, votes []*wire.Vote) {
 		}
 	}
 	if len(due) > 0 {
-		r.push(due)
+		r.pushThrough(r.relay.router.Cell(ident.Subtree{}).Relays, due)
 	}
 	r.handTo(by, slices.DeleteFunc(slices.Clone(votes), func(vote *wire.Vote) bool { return !timely(vote, now, grace) }))
 }
@@ -484,11 +486,11 @@ func (r *repairs) handTo(p *peer.Peer, votes []*wire.Vote) {
 	}
 }
 
-// push hands votes to a first hop, as far as the uplink has room. The gatherers and the last such first hop may be what failed.
-func (r *repairs) push(votes []*wire.Vote) {
+// pushThrough hands votes to one of some relays as a first hop, as far as the uplink has room. The gatherers and the last such first hop may be what failed.
+func (r *repairs) pushThrough(relays []*peer.Peer, votes []*wire.Vote) {
 	avoided := append(slices.Clone(r.relay.relaySets.gatherers().others), r.firstHop)
 	choose := func(tried []*peer.Peer) *peer.Peer {
-		return pick(r.env, r.relay.router.Cell(ident.Subtree{}).Relays, slices.Concat(tried, avoided), pollWeight)
+		return pick(r.env, relays, slices.Concat(tried, avoided), pollWeight)
 	}
 	r.firstHop = choose(nil)
 	r.alertUntil = r.env.Now() + Window/2

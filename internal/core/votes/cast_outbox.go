@@ -704,7 +704,7 @@ func (r *relay) gathers() bool { return r.gathering() && r.relaySets.gatherers()
 func (o *outbox) sendToGatherer(votes []*wire.Vote, again bool) bool {
 	past := o.votes[votes[0]]
 	lost := past.tries == 2 && past.ownBatch != nil && past.ownBatch.gathered && !past.ownBatch.swallowed
-	if again && !lost || !o.relay.gathering() || o.relay.gathers() || o.goodput.congested() {
+	if again && !lost || !o.relay.gathering() || o.relay.gathers() || o.goodput.congested() || len(o.relay.interest.bridge.outlets) > 0 {
 		return false
 	}
 	gatherer := pick(o.env, o.relay.relaySets.gatherers().others, nil, route.Uplink)

@@ -1,11 +1,13 @@
 package votes
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // meetingTime is how long an unready node may miss an anchor only because it has yet to meet its neighbours.
@@ -31,10 +33,12 @@ type bridge struct {
 	active     bool
 	askedUntil env.Time
 	// apartSince is since when this node has failed to reach some peer's anchor, and aloneSince since when it has
-	// also reached no holder and no bridge. Both are Never otherwise.
+	// also been cut off from the network's holders, with no bridge. Both are Never otherwise.
 	apartSince, aloneSince env.Time
 	// missingSince is like apartSince, but takes in the meetingTime.
 	missingSince env.Time
+	// outlets are the relays that reach those holders, while the node is alone. Its own votes go through them.
+	outlets []*peer.Peer
 }
 
 // anchorID returns the start of the anchor's ID, or zero.
@@ -67,7 +71,7 @@ func (b *bridge) hasPlace() bool {
 			others++
 		}
 	}
-	return i.relay.table.Reachable() && others < holdersEach
+	return others < holdersEach
 }
 
 // asked takes a peer's word that it cannot reach an anchor. The peer may only have been the first to notice that the anchor is dead.
@@ -97,6 +101,15 @@ func (b *bridge) seek(behind bool) {
 	bridges := slices.DeleteFunc(slices.Clone(beyond), func(p *peer.Peer) bool { return !i.peers.Get(p).bridge })
 	b.apartSince = since(b.apartSince, now, len(beyond) > 0)
 	b.aloneSince = since(b.aloneSince, now, len(beyond) > 0 && alone && len(bridges) == 0)
+	if b.outlets = nil; b.aloneSince != env.Never {
+		b.outlets = slices.DeleteFunc(slices.Clone(beyond), func(p *peer.Peer) bool { return !p.Reachable })
+	}
+	if b.aloneSince == now && len(b.outlets) > 0 {
+		b.resend()
+	}
+	if b.unserved() { // the holders that it still reaches lack the same votes
+		i.window.doubtSince(max(b.aloneSince, now-Window) - Window)
+	}
 	tooFew := len(bridges) == 0 || behind && len(bridges) < holdersEach
 	if tooFew && b.apartSince < now-longestSilence && !i.relay.load.strained() { // more holders would add to an overload
 		bridges = append(bridges, pick(b.env, beyond, bridges, pollWeight))
@@ -110,6 +123,22 @@ func (b *bridge) seek(behind bool) {
 	}
 }
 
+// resend hands the node's own votes of the window to an outlet. Only the holders on its own side may have acked those.
+func (b *bridge) resend() {
+	i, w := b.interest, b.interest.window
+	var own []*wire.Vote
+	for index := w.oldest(); index <= w.now()>>slotBits; index++ {
+		for vote := range cmp.Or(w.slot(index), &slot{}).all() {
+			if slices.Contains(i.voters, tagOf(&vote.Voter)) {
+				own = append(own, vote)
+			}
+		}
+	}
+	if len(own) > 0 {
+		i.relay.repairs.pushThrough(b.outlets, own)
+	}
+}
+
 // since returns when a condition began to hold, or Never if it does not hold now.
 func since(began, now env.Time, holds bool) env.Time {
 	if !holds {
@@ -118,7 +147,8 @@ func since(began, now env.Time, holds bool) env.Time {
 	return min(began, now)
 }
 
-// beyondReach returns the live peers whose anchors the node should reach and does not. alone says that it reaches no standing holder at all.
+// beyondReach returns the live peers whose anchors the node should reach and does not: the reachable ones, if there are any.
+// alone says that it reaches no standing holder at all, or that most of its live neighbours are such peers.
 func (b *bridge) beyondReach() (beyond []*peer.Peer, alone bool) {
 	i, table := b.interest, b.interest.relay.table
 	among := table.Within(ident.Subtree{})
@@ -129,11 +159,19 @@ func (b *bridge) beyondReach() (beyond []*peer.Peer, alone bool) {
 		}
 		among = i.neighbours()
 	}
+	live := 0
 	for _, p := range among {
+		if i.sound(p) {
+			live++
+		}
 		known := i.peers.Find(p)
-		if known != nil && known.anchor != 0 && known.anchor != i.self.Top() && p.Reachable && p.Usable(b.env.Now()) && (alone || b.misses(known.anchor)) {
+		if known != nil && known.anchor != 0 && known.anchor != i.self.Top() && p.Usable(b.env.Now()) && (alone || b.misses(known.anchor)) {
 			beyond = append(beyond, p)
 		}
+	}
+	alone = alone || 2*len(beyond) > live
+	if slices.ContainsFunc(beyond, func(p *peer.Peer) bool { return p.Reachable }) {
+		beyond = slices.DeleteFunc(beyond, func(p *peer.Peer) bool { return !p.Reachable })
 	}
 	return beyond, alone
 }
@@ -148,5 +186,5 @@ func (b *bridge) misses(anchor uint64) bool {
 // apart reports whether the node's own last hop would miss holders that a peer reaches.
 func (b *bridge) apart() bool { return b.apartSince != env.Never }
 
-// unserved reports whether the node reaches no holder, and its narrow peers have had their time to become one.
+// unserved reports whether the node is cut off from the holders, and its narrow peers have had their time to become one.
 func (b *bridge) unserved() bool { return b.aloneSince < b.env.Now()-2*longestSilence }

@@ -68,6 +68,8 @@ type sheet struct {
 	// an earlier pass, and unheard that no peer answered in some of the period, and for over a Window.
 	offset            int64
 	repassed, unheard bool
+	// cutOff says that the node was cut off from the holders in some of the period, so no peer in reach could vouch for it.
+	cutOff bool
 	// unlisted is how many rows were begun for voters that the node did not list.
 	unlisted int
 	// stranded says that some voter has not seen all of its votes get out.
@@ -120,7 +122,7 @@ func (c *census) sheet(period uint64) *sheet {
 func (c *census) eraseOldest() {
 	s := c.sheets[c.order[c.erased]]
 	c.rows -= len(s.rows)
-	*s = sheet{erased: true, compared: s.compared, offset: s.offset, reported: s.reported, lacking: s.lacking}
+	*s = sheet{erased: true, cutOff: s.cutOff, compared: s.compared, offset: s.offset, reported: s.reported, lacking: s.lacking}
 	c.erased++
 }
 
@@ -332,6 +334,13 @@ func (w *window) periods() (first, end uint64) {
 		return end, end
 	}
 	return max(periodOf(w.heldStart()>>slotBits), end-min(end, keptPeriods)), end
+}
+
+// doubtSince marks the periods from a time up to now as cutOff.
+func (w *window) doubtSince(since env.Time) {
+	for period := periodOf(before(w.now(), w.env.Now()-max(since, w.started)) >> slotBits); period <= periodOf(w.now()>>slotBits); period++ {
+		w.census.sheet(period).cutOff = true
+	}
 }
 
 // firstKnown returns the period from which on the node has counts, its own or its peers'.

@@ -230,7 +230,7 @@ func (r *reporter) pass(answeredAt env.Time, alone bool) {
 func (r *reporter) vouchedFor(period uint64) bool {
 	s := r.window.census.sheets[period]
 	// Peers that have restarted know nothing of a first pass, and can give back the node's own zero as hearsay.
-	return period < r.aloneUntil || s != nil && s.compared && !s.repassed && (s.digest != 0 || !s.unheard)
+	return period < r.aloneUntil || s != nil && s.compared && !s.repassed && !s.cutOff && (s.digest != 0 || !s.unheard)
 }
 
 // sweep reports the periods for which no peer has vouched within a Window. Those before end can now be compared.

@@ -17,6 +17,8 @@ type Table struct {
 	Guarded []*peer.Peer
 	// Hidden puts the node behind sentries.
 	Hidden bool
+	// BehindNAT makes it unreachable, though it has its contacts.
+	BehindNAT bool
 }
 
 // Within implements peer.Table.
@@ -41,7 +43,7 @@ func (t *Table) Depth() int {
 }
 
 // Reachable implements peer.Table.
-func (t *Table) Reachable() bool { return !t.Hidden }
+func (t *Table) Reachable() bool { return !t.Hidden && !t.BehindNAT }
 
 // Private implements peer.Table.
 func (t *Table) Private() []*peer.Peer { return t.Guarded }

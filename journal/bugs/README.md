@@ -189,6 +189,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Readers, positions and consumers
 
+- [One accepted gap hid every later damaged sibling below it](accepted-gap-hides-later-damage.md)
 - [A consumer's node left a confirmed sibling on an archive](consumer-leaves-a-sibling-on-an-archive.md)
 - [An unconfirmed replacement hid the gap of a confirmed block](pending-replacement-hides-a-gap.md)
 - [A returned primary skipped its standby's first confirmed blocks](returned-primary-skips-its-standbys-blocks.md)
@@ -494,6 +495,8 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Judges
 
+- [A correction was skipped where the rejected block had been pruned](correction-of-a-pruned-block-is-skipped.md)
+- [A corrected block's latency was the node's uptime](corrected-block-has-the-uptime-as-latency.md)
 - [The bodies of rejected blocks went ahead of missed blocks](rejected-bodies-go-first.md)
 - [A lost rejected body stopped a stream without a gap](lost-rejected-body-gives-no-gap.md)
 - [A judge and a lost body hung a start](judge-and-lost-body-hang-a-start.md)

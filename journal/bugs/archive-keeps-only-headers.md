@@ -27,4 +27,4 @@ Fetching at once would put the bodies on every node whose application has a cons
 ## Cost
 
 A consumer that acknowledges less often than every 5 s can have rejected bodies fetched, behind live traffic.
-A node that goes down within 10 s of passing a block, or before the fetch ends, and stays down past retention, still has only the header. It also lacks every block that came while it was down.
+A node that goes down within 10 s of passing a block, or before the fetch ends, and stays down past retention, still has only the header. That is a known issue (`TestAnArchiveThatStopsJustAfterPassingABlockGetsItsBody`): a quicker look would only shorten the time. It also lacks every block that came while it was down.

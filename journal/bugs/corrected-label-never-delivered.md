@@ -23,7 +23,7 @@ A number with two headers is a fork. An accepted header beside a rejected twin i
 - Ranges of rejected numbers in the position would need a format that released nodes refuse. Not built.
 - Counting any accepted header with a rejected one's body failed `TestRandomTrees`, whose twins differ only in their parents: blocks came twice. So the label or the `replaces` flag must differ.
 - Making twins a conflict of the store failed `TestHeadersThatRepeatABodyAreBoundedAndHideNoConflict`. A log finds its twins when it is opened.
-- Left, by reading: if two sides of a partition sign one body under two labels, go on, and no node ever holds both, no head shows the difference. And a node that has pruned the rejected twin sees no correction.
+- Left, by reading: if two sides of a partition sign one body under two labels, go on, and no node ever holds both, no head shows the difference. And a node that has pruned the rejected twin sees no correction. [The first](other-label-stays-unseen.md) and [the second](correction-of-a-pruned-block-is-skipped.md) were mended later.
 
 ## Cost
 

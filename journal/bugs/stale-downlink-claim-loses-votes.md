@@ -54,7 +54,7 @@ Five of the 12 runs have a block of over 10 s, as before, but two of the five ar
 
 ## A third cause
 
-The case still failed in 2 of 37 runs on two busy cores. A developer (a model) logged each train, cut and trial of one. Both trials had been charged as failed, though neither had met a bottleneck, so the third dip's limit stayed for 7 s.
+The case still failed in 2 of 38 runs on two busy cores. A developer (a model) logged each train, cut and trial of one. Both trials had been charged as failed, though neither had met a bottleneck, so the third dip's limit stayed for 7 s.
 
 - The first was cut in the moment at which it began. A gap in a peer's counters shows only with its next datagram, so the dip's last losses came to light after the trial had started.
 - The second had carried four fifths of its bytes when the next dip came.

@@ -83,3 +83,31 @@ func TestOtherLabelThatOnlyAMinorityHoldsSpreadsAfterTheSeal(t *testing.T) {
 		t.Error("the other side lacks the confirmed label")
 	}
 }
+
+// The reader has had the block as rejected, and resumes once its node has pruned that.
+func TestOtherLabelOfAPrunedBlockReachesItsReader(t *testing.T) {
+	t.Parallel()
+	for _, away := range []bool{false, true} {
+		w, producer := rejectingWorld(t, 6)
+		n, body := w.nodes[5], w.body(100)
+		producer.submit(chain.Request{Body: body, Label: "bad"})
+		w.spread(producer.publish(100))
+		f := stream.Follow(n.Store, nil)
+		events(f)
+		if w.run(window - time.Minute); away {
+			w.isolate(n.index)
+		}
+		good := w.confirm(producer.submit(chain.Request{Seq: 1, Body: body, Replace: true}))
+		w.run(grace + 2*time.Minute)
+		if away && n.Store.Base(producer.key) < 3 {
+			t.Fatal("the node has not pruned")
+		}
+		w.isolate()
+		w.redial()
+		w.run(10 * time.Second)
+		got := events(stream.Follow(n.Store, f.Cursor()))
+		if !slices.ContainsFunc(got, func(e stream.Event) bool { return e.Kind == stream.Sibling && e.Header.SameBlock(good) }) {
+			t.Errorf("away %v: the correction never came; the node holds it: %v, of %d", away, n.holds(good), len(n.Store.Headers(producer.key, 1)))
+		}
+	}
+}

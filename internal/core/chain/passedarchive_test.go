@@ -1,10 +1,12 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
@@ -26,6 +28,32 @@ func TestAnArchiveThatIsDownWhileTheReplicasPruneServesPassedBlocks(t *testing.T
 	w.ready(late)
 	late.wantStream(2*time.Minute, 6)
 	late.wantRejected(false, bad...)
+}
+
+func TestAnArchiveThatStopsJustAfterPassingABlockGetsItsBody(t *testing.T) {
+	knownbug.Expect(t, "only the header")
+	w, producer := rejectingWorld(t, 10)
+	for _, n := range w.nodes {
+		if err := n.Store.Consumers.Create("archive", nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	bad := producer.publishBadRun(1, 20_000)
+	w.spread(append(bad, producer.publish(100))...)
+	archive := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return !n.hasBodies(bad) })]
+	archive.kill()
+	for _, n := range w.nodes {
+		if n == archive {
+			continue
+		} else if err := n.Store.Consumers.Delete("archive"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.run(untilPruned)
+	archive.restart(nil)
+	if w.run(time.Minute); !archive.hasBodies(bad) {
+		t.Error("the archive has only the header")
+	}
 }
 
 func TestAConsumerThatKeepsUpHasNoPassedBodyFetched(t *testing.T) {

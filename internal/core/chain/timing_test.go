@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/latency"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 )
 
 func TestAPushThatWaitedInTheSocketKeepsItsPlaceInTheOrder(t *testing.T) {
@@ -60,4 +62,13 @@ func TestABlockThatIsRepairedIsNotTimedAgain(t *testing.T) {
 	}
 	w.spread(h)
 	w.run(time.Second)
+}
+
+func TestTiming_TheBodyOfAPassedBlockGivesNoAge(t *testing.T) {
+	t.Parallel()
+	w, bad, idle := passedWorld(t, 10, 1)
+	n := idle[0]
+	n.saving = func(_ *block.Header, age time.Duration) { t.Errorf("the body is given the age %v", age) }
+	st.Must(t, n.Store.Consumers.Create("archive", nil))
+	w.until(time.Minute, "the body is here", func() bool { return n.hasBodies(bad) })
 }

@@ -89,9 +89,11 @@ type node struct {
 	pusher   struct{ spread.Strategy } // a test may put in another
 	// timed, if set, gets the timing of each live block.
 	timed func(latency.Timing)
-	peers map[int]*peer.Peer
-	nat   bool
-	up    float64 // its uplink, if that is not linkRate
+	// saving, if set, is told the age of each body that is about to be written.
+	saving func(h *block.Header, age time.Duration)
+	peers  map[int]*peer.Peer
+	nat    bool
+	up     float64 // its uplink, if that is not linkRate
 	// ip is its address, if that is not the loopback one.
 	ip netip.Addr
 	// second is another address at which it answers, if it has one.
@@ -256,6 +258,11 @@ func (n *node) start() {
 		Env: e, Self: n.key, Suite: crypto, Store: s, Table: n, NeighbourLag: crowd, Uplink: n.uplink,
 		Received: func() int { return n.received },
 		Strategy: func(spread.Parts) spread.Strategy { return &n.pusher },
+		Saving: func(h *block.Header, age time.Duration, _ bool) {
+			if n.saving != nil {
+				n.saving(h, age)
+			}
+		},
 		Timed: func(t latency.Timing) {
 			if n.timed != nil {
 				n.timed(t)

@@ -54,6 +54,8 @@ func headerID(b Block) uint32 { return uint32(b.Ref() >> 32) }
 func (t *tree) findCorrections(v *view) {
 	for i := range v.blocks {
 		b := &v.blocks[i]
+		// The node has pruned the header that this one replaces, which the reader may have had as rejected.
+		b.corrects = b.Replaces && b.Reused && !b.Rejected && b.Seq <= t.rejected && len(v.versions(b.Seq)) == 1
 		for j := i - 1; j >= 0 && v.blocks[j].Seq == b.Seq && v.blocks[j].Hash == b.Hash; j-- {
 			twin := &v.blocks[j]
 			twin.corrects = twin.corrects || t.correctedBy(twin.Block, b.Block)

@@ -2,9 +2,11 @@ package stream_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -23,10 +25,16 @@ func rotten(t *testing.T, victim store.Item, blocks ...store.Item) *store.Store 
 	disk := memfs.New()
 	s := st.Open(t, disk)
 	st.Save(t, s, 0, blocks...)
+	rot(t, s, disk, victim)
+	return s
+}
+
+// rot damages a block's body, and has the store find that.
+func rot(t *testing.T, s *store.Store, disk *memfs.FS, victim store.Item) {
 	files, err := disk.List()
 	st.Must(t, err)
 	for name := range files {
-		if content, _ := vfs.ReadFile(disk, files, name); strings.HasSuffix(name, ".seg") {
+		if content, _ := vfs.ReadFile(disk, files, name); strings.HasSuffix(name, ".seg") && bytes.Contains(content, victim.Body) {
 			disk.Flip(name, int64(bytes.LastIndex(content, victim.Body)))
 		}
 	}
@@ -34,7 +42,6 @@ func rotten(t *testing.T, victim store.Item, blocks ...store.Item) *store.Store 
 	if err == nil {
 		t.Fatal("the block reads back")
 	}
-	return s
 }
 
 func TestADamagedVersionIsWaitedFor(t *testing.T) {
@@ -117,5 +124,51 @@ func TestADamagedReplacementIsWaitedForBesideAnEarlierOne(t *testing.T) {
 	}
 	if wanted := s.Leases.WantedVersions(); len(wanted) != 1 {
 		t.Errorf("the stream waits for %v", wanted)
+	}
+}
+
+func TestDamagedVersion_IsAGapThoughThePositionIsVague(t *testing.T) {
+	s := forkedAndRotten(t, fork[0])
+	f := stream.Follow(s, stream.Cursor{reached(t, alice[:3])[0].Forgo(3)})
+	expect(t, f, "")
+	s.Leases.SetVersionGone(st.After(fork[0]))
+	expect(t, f, "gap(a2-2)")
+}
+
+// A position names only 16 of them.
+func TestDamagedVersion_ManyGapsEndToo(t *testing.T) { acceptGaps(t, 16) }
+
+func TestDamagedVersion_EachOfManyIsAGap(t *testing.T) {
+	knownbug.Expect(t, "after 16 gaps")
+	acceptGaps(t, 38)
+}
+
+// acceptGaps has a reader accept the gaps of 38 damaged siblings, and wants at least so many. They come one by one, the highest first.
+func acceptGaps(t *testing.T, least int) {
+	own, disk := signed(40), memfs.New()
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, own...)
+	var lost []store.Item
+	for seq := 2; seq < 40; seq++ {
+		lost = append(lost, st.Extend(st.After(own[seq-2]), fmt.Sprint("sibling ", seq), 1)...)
+	}
+	at := reached(t, own)
+	for gaps := 0; ; gaps++ {
+		if gaps < len(lost) {
+			st.Save(t, s, 0, lost[len(lost)-1-gaps])
+			rot(t, s, disk, lost[len(lost)-1-gaps])
+		}
+		f := stream.Follow(s, at)
+		expect(t, f, "")
+		for _, p := range s.Leases.WantedVersions() {
+			s.Leases.SetVersionGone(p)
+		}
+		e, ok := f.Next()
+		if !ok && gaps >= least {
+			return
+		} else if !ok || e.Kind != stream.Gap || gaps == len(lost) {
+			t.Fatalf("after %d gaps comes %+v", gaps, e)
+		}
+		at = at.After(&e)
 	}
 }

@@ -148,6 +148,13 @@ func TestAnOldPlaceGetsTheBlocksBesideALostBranchThatNothingShows(t *testing.T) 
 	wantBesideALostBranch(t, oldPlaces(t, slices.Concat(signed(50, otherBytes(10, 50)), items[50:60]))["c1"], items)
 }
 
+// 977975b4 wrote the lineage "unknown" back as this mark, which an old position has too.
+func TestAnUnknownPlaceThatWasRewrittenGetsTheBlocksBesideALostBranch(t *testing.T) {
+	knownbug.Expect(t, "never came")
+	items := signed(61)
+	wantBesideALostBranch(t, stream.Cursor{position.Old(st.After(items[59]))}, items)
+}
+
 func wantBesideALostBranch(t *testing.T, old stream.Cursor, items []store.Item) {
 	t.Helper()
 	s := storeWith(t, items...)

@@ -34,10 +34,10 @@ func (ws *Wants) Awaited(ref block.Ref) (*bulk.Transfer, *latency.Trace) {
 	return nil, nil
 }
 
-// timeSaving has the age reported of a block that is about to be saved, unless it is passed or only repairs damage.
+// timeSaving has the age reported of a block that is about to be saved, unless it is or was passed, or only repairs damage.
 func (ws *Wants) timeSaving(w *Want) {
 	repairs := w.Header.Seq <= w.Log.FellFrom && len(ws.node.Store.Headers(w.Log.Key, w.Header.Seq)) == 0
-	if !repairs && !w.passing {
+	if !repairs && !w.passing && !w.refills {
 		ws.node.Bulk.Saving(&w.Transfer)
 	}
 }

@@ -14,7 +14,6 @@ This page has the rest.
 | The same schedules | They go by lineage, so a thief's header for a true body passes. They retry a false gap in silence. | Compare headers, and fail on such a gap. |
 | Votes with `-regroups` | A loss in a group that its reader drops later is never checked. Time in which the node is down counts as a pause. | Owe a vote if its group was read for 20 s after it. |
 | The model of random trees | Its peers always supply a damaged version, so it never meets that gap. Two later finds were there. | Let some searches fail. |
-| `TestNoNodeBecomesReadyAmongTheFirst50Of101` | Its run is unchanged, but it is marked as a known bug: it has [met the issue](bugs/ready-on-one-side-of-a-partition.md#the-first-50-of-101) of a side with over 45%. So it no longer guards the fix for a minority of the earliest nodes. | Fix that issue. |
 | Schedules `9115x`, `9754u` and `2034` | Each is excused for the open bug that it meets by chance, and does not fail once that is cured. | Fix those bugs. |
 | Blocks below a checkpoint | No test fails if `noteLostParents` strands them before a search has ended. | Add one. |
 

@@ -138,3 +138,23 @@ What is left is the error of the samples at 48%, either way. A peer answers only
 | Seeds 100 to 111, with the test's node | 100, 104, 106 | 100, 104, 106 |
 
 The first row's runs share their first 25 s, and so their peers' samples. By the second, the change does not make the bug more likely. The failing run was not traced. The test is now marked as a known bug.
+
+## A census
+
+A fourth model traced that run's kind. At 101 nodes there are four neighbourhoods. A table has all of its own half and a few of the other, so a peer's yes or no is a verdict on its half.
+In one run 22 of 49 sampled peers on a side of 50 called themselves a minority, and in another 26 of 47 on the side of 51. Dialing a silent bootstrap node had only drawn other tables.
+
+But each peer knows its own neighbourhood exactly. So it now tells a start in doubt how many of that are lost and left, and the start adds those up. In the traced runs the sums were exactly 50 and 51.
+The census only vetoes, and only if it covers the whole network, with most of the sampled peers in each neighbourhood. A first form counted whatever neighbourhoods it had, and three liars in each could have stopped any start.
+
+| simulated | before | after |
+| --- | --- | --- |
+| `TestNoNodeBecomesReadyAmongTheFirst50Of101` | fails | passes |
+| `TestNoNodeBecomesReadyAmongJustUnderHalfOfALargeNetwork`, 58 of 120 | fails | passes |
+| Four restarts on the small side: 50 of 101 on three seeds, 59 of 120, 98 of 200, 147 of 300 | not run | 1 of 24 ready |
+
+The first form had the same one wrong start in 72, on 18 runs. That node had 31 of the 42 nodes that it remembered, so it drew no sample. Making it draw one whenever eight peers are in a minority did not stop it, and was left out. We suppose that it had no chosen peer in some neighbourhood.
+It is `TestMinority_TwoThirdsOfASmallMemoryAreNoQuorum`, a known bug. So is a network with more neighbourhoods than a start has peers in.
+On the large side, 2 of 4 restarts at 200 nodes, all 4 at 300, and all 4 on one seed of 101 waited for the heal. In the last, which was traced, the peers' yes and no held them, as before, and the census did not. Letting it overrule those was not tried.
+
+**Cost:** three more bytes in a Heads, only after a loss. `dfdd41a6` skips them and sends none, so the census needs most nodes upgraded.

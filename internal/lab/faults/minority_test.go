@@ -51,17 +51,14 @@ func TestNoNodeBecomesReadyOnOneSideOfAnEvenSplit(t *testing.T) {
 	readyOnlyAfter(t, p, side[0], heal)
 }
 
-// In a network of this size a node judges by a sample, which cannot tell 58 from 62.
+// No one table can tell 58 from 62.
 func TestNoNodeBecomesReadyAmongJustUnderHalfOfALargeNetwork(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the partition ended at")
 	restartsInTurnStayUnready(t, 120, anyOf(58, rand.NewPCG(58, 2)))
 }
 
-// So near a half, the samples are wrong in about one run of four. This is such a run.
 func TestNoNodeBecomesReadyAmongTheFirst50Of101(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the partition ended at")
 	const cut, heal = 2 * time.Second, 45 * time.Second
 	p := quietPlan(101, heal+15*time.Second)
 	p.HeaderVersion = block.V2 // the version that this run was written with
@@ -71,6 +68,27 @@ func TestNoNodeBecomesReadyAmongTheFirst50Of101(t *testing.T) {
 		{Kind: scenario.Kill, At: 25 * time.Second, For: time.Second / 10, Nodes: side[:1]},
 	}
 	readyOnlyAfter(t, p, side[0], heal)
+}
+
+// One of these nodes remembers 42 others, of which 31 are on its side.
+func TestMinority_TwoThirdsOfASmallMemoryAreNoQuorum(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the partition ended at")
+	const cut, heal = 2 * time.Second, 45 * time.Second
+	s := reference(101, heal+5*time.Second)
+	s.Seed = 104
+	p := quiet(s)
+	side := bystanders(p)[:50]
+	p.Faults = []plan.Fault{{Kind: scenario.Partition, At: cut, For: heal - cut, Nodes: side}}
+	for i, node := range side[:4] {
+		p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: time.Duration(22+4*i) * time.Second, For: time.Second / 10, Nodes: []int{node}})
+	}
+	for _, n := range run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}).Record.Nodes {
+		early := func(r record.Readiness) bool { return r.Ready && r.At > 0 && r.At < heal }
+		if slices.Contains(side[:4], n.Index) && slices.ContainsFunc(n.Readiness, early) {
+			t.Errorf("the partition ended at %v, and its readiness was %v", heal, n.Readiness)
+		}
+	}
 }
 
 // Some of these nodes have most of the peers that they remember on their side.
@@ -165,7 +183,10 @@ func restartsByItself(t *testing.T, p *plan.Plan, dead []int, after time.Duratio
 
 // quietPlan has reachable nodes with little to send.
 func quietPlan(nodes int, duration time.Duration) *plan.Plan {
-	s := reference(nodes, duration)
+	return quiet(reference(nodes, duration))
+}
+
+func quiet(s *scenario.Scenario) *plan.Plan {
 	s.Blocks.Producers, s.Blocks.Size = 1, scenario.Sizes{Min: 1000, Max: 1000}
 	p := must(plan.New(s))
 	for i := range p.Nodes {

@@ -24,6 +24,9 @@ func (sr *Server) OnDigest(from *peer.Peer, m *wire.Digest) {
 	ready := sr.node.Sync.Ready() && (m.KeyQuery == nil || m.KeyQuery.Start == 0 || sr.records.RunKeyQuery(from, m.KeyQuery))
 	reply := &wire.Heads{Nonce: m.Nonce, Ready: ready, Blind: sr.heads.BlindTo(m.KeyQuery), Querying: sr.node.Sync.Ready() && !ready}
 	reply.PeersLost, reply.InMinority = sr.memory.PeersLost(), sr.memory.InMinority() || m.Doubt && sr.node.Sync.Ready() && sr.memory.MayBeInMinority()
+	if m.Doubt && sr.node.Sync.Ready() {
+		reply.Census = sr.memory.Census()
+	}
 	reply.Trails, reply.NotSaving = sr.tracker.Trails(), sr.tracker.NotSaving()
 	reply.Unsure = m.WithinMillis != 0 && sr.node.Sync.Ready() && sr.memory.UnsureWithin(time.Duration(m.WithinMillis)*time.Millisecond)
 	sr.addHeads(reply, m, &from.Abilities, m.Nonce, wire.MaxMessage, func(l *log.Log) bool { return signsFor(from, m, l) })

@@ -22,6 +22,8 @@ const suddenly = 2 * time.Minute
 // contact is a peer that has been around in this run, or one that signs.
 type contact struct {
 	peer      *peer.Peer // nil once it has left
+	id        ident.ID
+	depth     int // this node's own, when the contact left
 	met, left env.Time
 	heard     env.Time // last, once it has left
 	silent    bool     // it left by ceasing to answer, and had not said that it would
@@ -39,7 +41,7 @@ func (mem *Memory) meet(p *peer.Peer) *contact {
 	c, now := mem.contacts[p.Key], mem.node.Now()
 	switch {
 	case c == nil:
-		c = new(contact)
+		c = &contact{id: p.ID}
 		if mem.contacts[p.Key] = c; mem.started {
 			c.met, c.visitor = now, true
 		}
@@ -71,7 +73,7 @@ func (mem *Memory) CountSilent() {
 	anyLeft := false
 	for key, c := range mem.contacts {
 		if p := c.peer; p != nil && (p.Gone || p.Unanswering(now)) {
-			c.peer, c.left, c.heard = nil, now, p.Heard
+			c.peer, c.left, c.heard, c.depth = nil, now, p.Heard, mem.node.Table.Depth()
 			c.silent, c.stopped = p.Suspect() && !p.Stopped, p.Stopped
 			c.visitor = c.visitor && !mem.node.Network.IsProducer(key)
 		}
@@ -144,10 +146,15 @@ func (mem *Memory) inMinorityWithout(heardBefore env.Time) bool {
 	return mem.lostMost(heardBefore, false) && mem.lostMost(heardBefore, true)
 }
 
-// lostMost reports whether the contacts that are left, with this node, are fewer than some that fell silent together
-// and may have taken a producer along. A contact that has left in good standing since was on this side of that loss, and counts as left.
-// One that was away at the time does not: on the other side it would not have been missed.
+// lostMost reports whether the contacts that are left, with this node, are fewer than some that fell silent together.
 func (mem *Memory) lostMost(heardBefore env.Time, withNAT bool) bool {
+	return mem.anyLoss(ident.Subtree{}, heardBefore, withNAT, func(lost, left int) bool { return quorum.OverHalf(lost, lost+left) })
+}
+
+// anyLoss reports whether some contacts in a subtree have fallen silent together, may have taken a producer along, and match by their numbers.
+// A contact that has left in good standing since was on this side of that loss, and counts as left.
+// One that was away at the time does not: on the other side it would not have been missed.
+func (mem *Memory) anyLoss(within ident.Subtree, heardBefore env.Time, withNAT bool, match func(lost, left int) bool) bool {
 	var silent, members, present []env.Time
 	var departed, returned []*contact
 	lose := func(c *contact, at env.Time) {
@@ -157,7 +164,7 @@ func (mem *Memory) lostMost(heardBefore env.Time, withNAT bool) bool {
 	}
 	for _, c := range mem.contacts {
 		switch {
-		case !c.counts || !c.reachable && !withNAT:
+		case !c.counts || !c.reachable && !withNAT || !within.Contains(c.id):
 		case c.silent:
 			lose(c, c.left)
 		case c.peer == nil:
@@ -180,7 +187,7 @@ func (mem *Memory) lostMost(heardBefore env.Time, withNAT bool) bool {
 		lost, left := countUpTo(silent, first+suddenly)-i, self+countUpTo(present, first)
 		left += log.Count(departed, func(c *contact) bool { return mem.presentSince(c) <= first && first < c.heard })
 		left -= log.Count(returned, func(c *contact) bool { return c.away <= first && first < c.back })
-		if quorum.OverHalf(lost, lost+left) && (anyNear(members, first) || !mem.producersStayed(first, heardBefore)) {
+		if match(lost, left) && (anyNear(members, first) || !mem.producersStayed(first, heardBefore)) {
 			return true
 		}
 	}

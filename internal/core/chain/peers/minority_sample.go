@@ -70,7 +70,8 @@ func (mem *Memory) Sampled(r *Row) bool {
 }
 
 // SureQuorum is Quorum for a node that must not take one side of a partition for the network. No minority peer counts
-// as a ready one. None at all does if half of the sample are, since each sees only a part of the network. In doubt, none does until the sample is heard.
+// as a ready one. None at all does if half of the sample are, since each sees only a part of the network, or if
+// their census says so. In doubt, none does until the sample is heard.
 func (mem *Memory) SureQuorum(has func(*Row) bool, doubt bool) bool {
 	if mem.hadMajority && mem.RemembersOthers() {
 		return mem.Quorum(has)
@@ -78,6 +79,7 @@ func (mem *Memory) SureQuorum(has func(*Row) bool, doubt bool) bool {
 	heard := log.Count(mem.sample, func(r *Row) bool { return r.MadeSure })
 	against := log.Count(mem.sample, func(r *Row) bool { return r.MadeSure && r.InMinority })
 	overruled := (against > 0 || doubt && len(mem.sample) > 0) && !quorum.OverHalf(heard-against, heard)
+	overruled = overruled || mem.outnumbered()
 	if overruled && mem.mayBeLuck(has) {
 		return false
 	}

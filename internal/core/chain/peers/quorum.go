@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -40,6 +41,9 @@ type Memory struct {
 	doubted env.Time
 	called  env.Time // when it last pinged them for a peer's final check
 	sample  []*Row
+	// census is what it last told a peer in doubt, and counted is when.
+	census  wire.Census
+	counted env.Time
 	// finalCheck is when the present initial sync was first about to end on a sample's word, or zero.
 	finalCheck env.Time
 	// hadMajority says that most have answered in the present initial sync. The memory grows before that ends.

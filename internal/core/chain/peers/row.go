@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // RowState is how an exchange with a peer stands.
@@ -51,6 +52,7 @@ type Row struct {
 	PeersLost bool
 	// InMinority says that, by that answer, it may be on the small side of a partition.
 	InMinority bool
+	census     wire.Census
 	// Unsure says that, by that answer, it has not heard most of its contacts since a start's final check.
 	Unsure bool
 	// SharesLag says that, by its latest exchange which was answered to the end, the peer has all that this node has and yet

@@ -187,6 +187,20 @@ func TestVotesFromBeforeTheStartFollowMissedBlocksOnlyWhilePeersKeepThem(t *test
 	}
 }
 
+func TestVotesFromBeforeTheStartWaitForALiveBlockWhereProcessorsAreShort(t *testing.T) {
+	t.Parallel()
+	n, holder, cast := restartUnder(t, 100, time.Second)
+	n.Contacts = []*peer.Peer{n.view[holder], n.view[holder]}
+	n.view[holder].SetLag(20 * time.Millisecond)
+	n.load.neighbourLag.NotePublished(n.env.Now() - 5600*time.Millisecond)
+	n.load.neighbourLag.NotePublished(n.env.Now() - 2600*time.Millisecond)
+	if n.w.run(900 * time.Millisecond); len(n.early) > 0 {
+		t.Errorf("%d votes came during the block", len(n.early))
+	}
+	n.w.run(2 * time.Second)
+	n.expectEarly(cast)
+}
+
 func TestVotesThatHaveWaitedForBlocksHaveManyTriesLeft(t *testing.T) {
 	t.Parallel()
 	n, holder, cast := restartUnder(t, 100, time.Second)

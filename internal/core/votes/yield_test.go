@@ -339,7 +339,7 @@ func TestABlockThatIsMistimedOrOvertakenDoesNotMoveTheNextPause(t *testing.T) {
 		n.do(func() { n.BlockArrived(took) })
 	}
 	n.do(func() { n.BlockArrived(2 * interval) })
-	if due := n.load.yielder.expected - n.env.Now(); due != interval-slowBlock {
+	if due := n.load.yielder.cadence.Next() - n.env.Now(); due != interval-slowBlock {
 		t.Errorf("the next block is due in %v", due)
 	}
 }

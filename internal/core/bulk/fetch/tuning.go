@@ -8,6 +8,8 @@ const (
 	liveFor = 10 * time.Second
 	// commonAfter is the age from which any peer is likely to have a block.
 	commonAfter = 3 * time.Second
+	// pushedWithin is the age by which a node that is in touch has heard of a block.
+	pushedWithin = 2 * time.Second
 	// insistAfter is how long a node that was sent elsewhere looks for other holders.
 	insistAfter = 2 * time.Second
 )

@@ -112,7 +112,7 @@ func (o *Overlay) FoundAt(addr netip.AddrPort) ident.Key { return o.dialer.found
 // frugal reports whether the node puts off the search for more and better contacts than a broadcast needs. A crawl
 // call dials every address that such a search brings, and a node that lags has no time for the handshakes, nor a full link room.
 func (o *Overlay) frugal() bool {
-	return o.crawl.open || o.env.Lag() >= heavyLag || o.neighbourLag.QueueDelay() > 0
+	return o.crawl.open || o.env.Lag() >= heavyLag || o.neighbourLag.QueueDelay() > 0 || o.neighbourLag.UpkeepPaused()
 }
 
 // CrawlPace returns for how long in all the node has put dials of its crawls off, and when it first dialed the last node

@@ -112,3 +112,33 @@ func TestANodeThatLagsPutsOffTheProbeOfItsTable(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatLagsSendsNoPingsWhileABlockIsDue(t *testing.T) {
+	n := settledNet(t, 30)
+	node := n.nodes[0]
+	for range 4 {
+		node.env.After(0, func() {})
+		node.Paused = true
+		n.run(50 * time.Millisecond)
+		node.resume()
+		n.run(100 * time.Millisecond)
+	}
+	began := node.env.Now()
+	node.neighbourLag.NotePublished(began - 6*time.Second)
+	node.neighbourLag.NotePublished(began - 3*time.Second)
+	pinged := func() (count int) {
+		for _, c := range node.roster.items {
+			if c.ping.sent > began {
+				count++
+			}
+		}
+		return count
+	}
+	node.tellEverybody()
+	node.flush()
+	n.run(500 * time.Millisecond)
+	during := pinged()
+	if n.run(time.Second); during > 0 || pinged() < len(node.roster.items)*9/10 {
+		t.Errorf("it pinged %d of %d contacts during the block, and %d after it", during, len(node.roster.items), pinged())
+	}
+}

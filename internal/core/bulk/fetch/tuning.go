@@ -8,7 +8,7 @@ const (
 	liveFor = 10 * time.Second
 	// commonAfter is the age from which any peer is likely to have a block.
 	commonAfter = 3 * time.Second
-	// pushedWithin is the age by which a node that is in touch has heard of a block.
+	// pushedWithin is the age by which the push has brought a block to the nodes that are in touch.
 	pushedWithin = 2 * time.Second
 	// insistAfter is how long a node that was sent elsewhere looks for other holders.
 	insistAfter = 2 * time.Second

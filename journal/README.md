@@ -60,6 +60,8 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [crowds](crowds.md) | thousands of callers at a bootstrap node, and the pings after a mass failure |
 | [restart-of-a-machine](restart-of-a-machine.md) | the handshakes of 80 nodes that restart on eight cores |
 | [cheap-meetings](cheap-meetings.md) | where a start's packets go, pacing its dials, and the wait beside the fetch |
+| [upkeep-gives-way](upkeep-gives-way.md) | why the block after a mass restart or a heal was slow, and what pauses for it |
+| [speed-at-scale](speed-at-scale.md) | the machines' floor, and where the time goes after faults and in the storm |
 | [busy-starts](busy-starts.md) | why starts collapsed on full machines: addresses, stale Hellos and long turns |
 | [lagging-trusted-nodes](lagging-trusted-nodes.md) | why trusted nodes confirmed nothing after all nodes restarted, and what they and their callers now leave out |
 | [trusted-summaries](trusted-summaries.md) | what a trusted node pays for 4,000 idle callers, and the summaries that replace their polls |
@@ -363,6 +365,8 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `wake-ups-switches` | `5651531b` | [wake-ups](wake-ups.md) |
 | `starved-timer-slack` | `03415b23` | [real-machines](real-machines.md) |
 | `sample-over-the-network` | `c4360980` | [thin-tables](thin-tables.md) |
+| `pause-all-timers` | `16eb2c27` | [upkeep-gives-way](upkeep-gives-way.md) |
+| `pause-seeks-and-polls` | the commit that added it | [upkeep-gives-way](upkeep-gives-way.md) |
 | `throttled-pings-and-roll-call` | `35a5fa8c` | [restart-of-a-machine](restart-of-a-machine.md) |
 | `starved-one-processor`, `whole-vote-writes` | `34439722` | [storm-cpu](storm-cpu.md) |
 | `five-thousand-voters` | `1ef3742d` | [storm-cpu](storm-cpu.md) |

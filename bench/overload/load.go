@@ -46,17 +46,18 @@ const (
 
 // offer is one block. Its body is its index and then its own part of one pool of random bytes.
 type offer struct {
-	size            int
-	due, answered   time.Time
-	outcome         outcome
-	want, delivered larkcast.BlockID
-	nodes           uint64 // a bit for each that has delivered it
-	everywhere      time.Time
+	size              int
+	due, answered     time.Time
+	outcome           outcome
+	want, delivered   larkcast.BlockID
+	nodes             uint64    // a bit for each that has delivered it
+	first, everywhere time.Time // when one node had delivered it, and all had
 }
 
 // load is what was offered to a network, and what came of it.
 type load struct {
 	nodes   []*node
+	keys    []larkcast.Key
 	pool    []byte
 	counted time.Time // from when
 
@@ -72,6 +73,9 @@ type load struct {
 func newLoad(nodes []*node, counted time.Time) *load {
 	l := &load{nodes: nodes, counted: counted, pool: make([]byte, largest()+spread)}
 	crand.Read(l.pool)
+	for i := range *producers {
+		l.keys = append(l.keys, publicKey(i))
+	}
 	for range nodes {
 		l.last = append(l.last, map[larkcast.Key]uint64{})
 	}
@@ -118,36 +122,69 @@ func (l *load) noteBlock(node int, e httpapi.Event) error {
 		l.complain("node %d has delivered %v out of order, twice or unlike another", node, id)
 	}
 	l.last[node][id.Producer], o.delivered = id.Seq, id
+	if o.nodes == 0 {
+		o.first = time.Now()
+	}
 	if o.nodes |= 1 << node; o.nodes == l.all() {
 		o.everywhere = time.Now()
 	}
 	return nil
 }
 
+// drawKeys returns a source of keys, of which a few are far busier than the rest, each with the index of its node.
+func (l *load) drawKeys() func() (key larkcast.Key, node int) {
+	busiest := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.01, 10, uint64(*producers-1))
+	return func() (larkcast.Key, int) {
+		i := int(busiest.Uint64())
+		return l.keys[i], i % len(l.nodes)
+	}
+}
+
+// newOffer needs the lock.
+func (l *load) newOffer(due time.Time) (o *offer, index int) {
+	o = &offer{due: due, size: largest() - rand.IntN(2*(largest()-*size)+1)}
+	l.offers = append(l.offers, o)
+	return o, len(l.offers) - 1
+}
+
 // offerBlocks returns once the last call has.
 func (l *load) offerBlocks(ctx context.Context, rate float64, until time.Time) {
 	var calls sync.WaitGroup
-	keys, slots := make([]larkcast.Key, *producers), make([]chan struct{}, len(l.nodes))
-	for i := range keys {
-		keys[i] = publicKey(i)
-	}
+	draw, slots := l.drawKeys(), make([]chan struct{}, len(l.nodes))
 	for i := range slots {
 		slots[i] = make(chan struct{}, maxCalls)
 	}
-	busiest := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.01, 10, uint64(*producers-1))
 	for due := time.Now(); due.Before(until); due = due.Add(time.Duration((0.5 + rand.Float64()) / rate * float64(time.Second))) {
 		time.Sleep(time.Until(due))
-		o, key := &offer{due: due, size: largest() - rand.IntN(2*(largest()-*size)+1)}, int(busiest.Uint64())
+		key, node := draw()
 		l.mu.Lock()
-		index, node := len(l.offers), key%len(l.nodes)
-		l.offers = append(l.offers, o)
+		o, index := l.newOffer(due)
 		select {
 		case slots[node] <- struct{}{}:
-			calls.Go(func() { l.publish(ctx, l.nodes[node], keys[key], index, o); <-slots[node] })
+			calls.Go(func() { l.publish(ctx, l.nodes[node], key, index, o); <-slots[node] })
 		default:
 			o.outcome = unsent
 		}
 		l.mu.Unlock()
+	}
+	calls.Wait()
+}
+
+// callInTurn has each of some callers publish its next block once the last is answered.
+func (l *load) callInTurn(ctx context.Context, callers int, until time.Time) {
+	var calls sync.WaitGroup
+	for range callers {
+		calls.Go(func() {
+			for draw := l.drawKeys(); time.Now().Before(until); {
+				key, node := draw()
+				l.mu.Lock()
+				o, index := l.newOffer(time.Now())
+				l.mu.Unlock()
+				if l.publish(ctx, l.nodes[node], key, index, o) == refused {
+					time.Sleep(time.Second) // the least Retry-After
+				}
+			}
+		})
 	}
 	calls.Wait()
 }
@@ -157,7 +194,7 @@ func (l *load) body(index, size int) io.Reader {
 	return io.MultiReader(bytes.NewReader(binary.BigEndian.AppendUint64(nil, uint64(index))), bytes.NewReader(l.pool[index*prime%spread:][:size-8]))
 }
 
-func (l *load) publish(ctx context.Context, n *node, key larkcast.Key, index int, o *offer) {
+func (l *load) publish(ctx context.Context, n *node, key larkcast.Key, index int, o *offer) outcome {
 	result, id, err := l.post(ctx, n, key, index, o.size)
 	answered := time.Now()
 	if result != refused {
@@ -170,6 +207,7 @@ func (l *load) publish(ctx context.Context, n *node, key larkcast.Key, index int
 	if o.outcome, o.want, o.answered = result, id, answered; err != nil {
 		l.complain("block %d: %w", index, err)
 	}
+	return result
 }
 
 func (l *load) post(ctx context.Context, n *node, key larkcast.Key, index, size int) (outcome, larkcast.BlockID, error) {

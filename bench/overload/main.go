@@ -3,6 +3,7 @@
 //
 //	go run ./bench/overload -size 1500000 -offer 50,100,200,400
 //	go run ./bench/overload -size 2000 -producers 1024 -nodes 16 -offer 1000,2000,4000,8000
+//	go run ./bench/overload -size 200 -producers 512 -nodes 8 -offer 1000 -beside 200 -duration 10m
 //
 // The nodes are processes of this program, so that one can hold many keys. To compare two commits, build it in each.
 // It needs Linux and taskset, and strace for -sync. The bodies of old blocks are cut out of the nodes' files, so that a long run fits any disk.
@@ -27,6 +28,7 @@ var (
 	duration  = flag.Duration("duration", 15*time.Second, "of the load; its first fifth, up to 5 s, is not counted")
 	every     = flag.Duration("every", 0, "print a line this often")
 	cores     = flag.String("cores", "0-3 4-7 8-11 12-15", "the nodes take these in turn")
+	beside    = flag.Int("beside", 0, "callers that keep other networks full on the same cores, to tell the capacity at each moment")
 	slowSync  = flag.Duration("sync", 0, "added to each sync of each node")
 	stopped   = flag.Float64("slow", 0, "the share of the time for which the last node but one is stopped")
 	parent    = flag.String("dir", "/dev/shm", "where the nodes store")

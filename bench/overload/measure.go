@@ -28,7 +28,7 @@ type look struct {
 // measure runs one network, and prints its line.
 func measure(rate float64) (err error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	var net network
+	net := network{port: *firstPort}
 	defer func() { cancel(); err = errors.Join(err, net.close()) }()
 	if err := net.start(ctx); err != nil {
 		return err
@@ -44,8 +44,11 @@ func measure(rate float64) (err error) {
 	)
 	work.Go(func() error { l.offerBlocks(ctx, rate, until); return nil })
 	work.Go(func() error { l.cast(ctx, until); return nil })
-	work.Go(func() (err error) { looks, err = l.watch(ctx, until); return err })
+	work.Go(func() (err error) { looks, err = l.watch(ctx, until, *every); return err })
 	work.Go(func() error { return l.nodes[len(l.nodes)-2].stutter(until) })
+	if *beside > 0 {
+		work.Go(func() error { return l.compare(ctx, until) })
+	}
 	for _, n := range l.nodes {
 		if *profiles != "" {
 			work.Go(func() error { return n.profile(counted, until) })
@@ -59,7 +62,7 @@ func measure(rate float64) (err error) {
 		time.Sleep(lookEvery)
 	}
 	drained := time.Since(until)
-	summary := l.describe(slices.DeleteFunc(looks, func(k look) bool { return k.at.Before(counted) }))
+	summary := l.describe(l.counting(looks))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	fmt.Printf("offered %g: %s; votes: %d refused, %d lost, slowest %d ms; done %.0f s after the load\n",
@@ -71,6 +74,11 @@ func measure(rate float64) (err error) {
 		l.complain("%d accepted blocks have not reached every node", blocks)
 	}
 	return l.wrong
+}
+
+// counting leaves out the looks from before the time that counts.
+func (l *load) counting(looks []look) []look {
+	return slices.DeleteFunc(looks, func(k look) bool { return k.at.Before(l.counted) })
 }
 
 // printCounters prints the drops and events of all nodes together, without the rarest.
@@ -109,7 +117,7 @@ func (l *load) printLaggard(ctx context.Context) {
 	fmt.Printf("          behind %v; node %d: lag %.2f s, saved %d, pulls %d, drops %v\n", behind, last, status.LagSeconds, status.Events["saved_blocks"], status.Events["live_pulls"], status.Drops)
 }
 
-func (l *load) watch(ctx context.Context, until time.Time) (looks []look, _ error) {
+func (l *load) watch(ctx context.Context, until time.Time, every time.Duration) (looks []look, _ error) {
 	for printed := 0; time.Now().Before(until); time.Sleep(lookEvery) {
 		var k look
 		for _, n := range l.nodes {
@@ -124,7 +132,7 @@ func (l *load) watch(ctx context.Context, until time.Time) (looks []look, _ erro
 			}
 			k.at, k.cpu, k.megabytes = time.Now(), k.cpu+cpu, max(k.megabytes, megabytes)
 		}
-		if looks = append(looks, k); *every > 0 && k.at.Sub(looks[printed].at) >= *every {
+		if looks = append(looks, k); every > 0 && k.at.Sub(looks[printed].at) >= every {
 			fmt.Printf("  %4.0f s: %s\n", k.at.Sub(looks[0].at).Seconds(), l.describe(looks[printed:]))
 			if printed = len(looks) - 1; *counters {
 				l.printLaggard(ctx)
@@ -149,10 +157,12 @@ func (l *load) describe(looks []look) string {
 		counts          [outcomes]int
 		bytes, unready  int
 		megabytes       uint64
+		slowest         time.Duration // from the first stream to the last
 	)
 	for _, o := range l.offers {
 		if within(o.everywhere) {
 			waits, bytes = append(waits, o.everywhere.Sub(o.due)), bytes+o.size
+			slowest = max(slowest, o.everywhere.Sub(o.first))
 		}
 		if within(o.due) {
 			if counts[o.outcome]++; o.outcome == refused {
@@ -163,8 +173,8 @@ func (l *load) describe(looks []look) string {
 	for _, k := range looks {
 		unready, megabytes = unready+k.unready, max(megabytes, k.megabytes)
 	}
-	return fmt.Sprintf("%.1f blocks/s, %.1f MB/s in %s; %d refused in %s, %d pending, %d unsent; unready %d; %d MB; %.3f ms of CPU a node and block",
-		float64(len(waits))/seconds, float64(bytes)/seconds/1e6, percentiles(waits), counts[refused], percentiles(refusals), counts[pending], counts[unsent],
+	return fmt.Sprintf("%.1f blocks/s, %.1f MB/s in %s, spreading in %.1f s at most; %d refused in %s, %d pending, %d unsent; unready %d; %d MB; %.3f ms of CPU a node and block",
+		float64(len(waits))/seconds, float64(bytes)/seconds/1e6, percentiles(waits), slowest.Seconds(), counts[refused], percentiles(refusals), counts[pending], counts[unsent],
 		unready, megabytes, (last.cpu-first.cpu).Seconds()*1000/float64(len(l.nodes)*max(1, len(waits))))
 }
 

@@ -42,7 +42,7 @@ func producerKey(i int) ed25519.PrivateKey {
 
 func publicKey(i int) larkcast.Key { return larkcast.Key(producerKey(i)[ed25519.SeedSize:]) }
 
-func address(node int) string { return "127.0.0.1:" + strconv.Itoa(*firstPort+node) }
+func address(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
 // runNode is `larkcast node`, with its share of the producers' keys in memory.
 func runNode(index int, root string) error {
@@ -53,7 +53,7 @@ func runNode(index int, root string) error {
 	return daemon.Run(context.Background(), daemon.Config{
 		Pprof: true, Processors: min(runtime.GOMAXPROCS(0), daemon.Processors), Memory: daemon.Memory,
 		Node: larkcast.Config{
-			DataDir: filepath.Join(root, strconv.Itoa(index)), NetworkFile: filepath.Join(root, "network.toml"), Listen: address(index), NoPortMapping: true,
+			DataDir: filepath.Join(root, strconv.Itoa(index)), NetworkFile: filepath.Join(root, "network.toml"), Listen: address(*firstPort + index), NoPortMapping: true,
 			Signers: signers, Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
 		},
 	})
@@ -69,6 +69,7 @@ type node struct {
 type network struct {
 	nodes []*node
 	root  string
+	port  int // the first
 }
 
 // start returns once all nodes are ready. Close the network even if it fails.
@@ -91,7 +92,7 @@ func (n *network) start(ctx context.Context) (err error) {
 	for i := range *producers {
 		keys = append(keys, publicKey(i).String())
 	}
-	settings := fmt.Sprintf("name = 'overload'\nconfirmations = 2\nproducers = ['%s']\nvoters = ['%s']\nbootstrap = ['%s']\n", strings.Join(keys, "', '"), voter, address(0))
+	settings := fmt.Sprintf("name = 'overload'\nconfirmations = 2\nproducers = ['%s']\nvoters = ['%s']\nbootstrap = ['%s']\n", strings.Join(keys, "', '"), voter, address(n.port))
 	if largest() > 16<<20 {
 		settings += fmt.Sprintf("max_block_bytes = %d\n", largest())
 	}
@@ -100,7 +101,7 @@ func (n *network) start(ctx context.Context) (err error) {
 		return err
 	}
 	for i, node := range n.nodes {
-		if err := node.start(i, n.root); err != nil {
+		if err := node.start(i, n.port, n.root); err != nil {
 			return err
 		}
 	}
@@ -115,7 +116,7 @@ func (n *network) start(ctx context.Context) (err error) {
 	return nil
 }
 
-func (n *node) start(index int, root string) error {
+func (n *node) start(index, port int, root string) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -126,7 +127,7 @@ func (n *node) start(index int, root string) error {
 		const syncs = "fsync,fdatasync"
 		line = append(line, "strace", "-DDf", "--seccomp-bpf", "-o", os.DevNull, "-e", "trace="+syncs, "-e", fmt.Sprintf("inject=%s:delay_enter=%d", syncs, slowSync.Microseconds()))
 	}
-	line = append(append(append(line, self), os.Args[1:]...), "-node", strconv.Itoa(index), root)
+	line = append(append(append(line, self), os.Args[1:]...), "-port", strconv.Itoa(port), "-node", strconv.Itoa(index), root)
 	n.command = exec.Command("taskset", line...)
 	n.command.Stderr, n.command.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return n.command.Start()

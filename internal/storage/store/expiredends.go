@@ -189,7 +189,7 @@ func (s *Store) KnowsBlock(header *block.Header) bool {
 func (s *Store) LearnExpiredEnd(e ExpiredEnd, rejected bool) {
 	s.update(func() {
 		h := s.index.edit(e.Header.Producer)
-		_, pruned := h.prunedAt[e.Header.Ref()]
+		pruned := h.prunings.has(e.Header)
 		held := h.withHash(e.Header.Seq, e.Header.Hash)
 		unsaved := !pruned && held == nil
 		e.Learned, e.Rejected, e.Passed = unsaved && !rejected, unsaved && rejected, held != nil && held.Passed

@@ -321,3 +321,17 @@ func TestAKeyOverItsShareGetsTheRoomOfAQuietKeysOutdatedBlocks(t *testing.T) {
 	st.Must(t, s.Prune(time.Second))
 	st.Must(t, fill(s, st.Alice, 70))
 }
+
+func TestAPrunedBlockIsRememberedForAWindow(t *testing.T) {
+	s, chain := st.Open(t, memfs.New()), st.Chain(st.Alice, 30)
+	for i, item := range chain {
+		st.Save(t, s, time.Duration(i)*time.Minute, item)
+	}
+	for since := time.Duration(0); since < 2*store.DefaultWindow; since += time.Minute {
+		st.Must(t, s.Prune(st.Retention+since))
+		for i, item := range chain {
+			gone := since - time.Duration(i)*time.Minute
+			wantEqual(t, "being lately pruned", s.LatelyPruned(item.Header), 0 <= gone && gone <= store.DefaultWindow)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -14,21 +13,46 @@ import (
 func (s *Store) LatelyPruned(header *block.Header) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	_, pruned := s.index.of(header.Producer).prunedAt[header.Ref()]
-	return pruned
+	return s.index.of(header.Producer).prunings.has(header)
 }
 
-func (h *history) notePruned(dropped []*entry, now time.Duration) {
-	if h.prunedAt == nil {
-		h.prunedAt = map[block.Ref]time.Duration{}
+// prunings has when this run pruned each of a producer's blocks, until a window later.
+type prunings struct {
+	batches []prunedBatch // oldest first
+	highest uint64        // of their numbers
+	since   time.Duration // earlier ones are forgotten
+}
+
+// prunedBatch is the blocks that were pruned within batchSpan. They are forgotten together, so that takes no walk.
+type prunedBatch struct {
+	began time.Duration
+	at    map[block.Ref]time.Duration
+}
+
+const batchSpan = 10 * time.Minute
+
+func (p *prunings) has(header *block.Header) bool {
+	if header.Seq > p.highest {
+		return false
+	}
+	ref := header.Ref()
+	return slices.ContainsFunc(p.batches, func(b prunedBatch) bool {
+		at, found := b.at[ref]
+		return found && at >= p.since
+	})
+}
+
+func (p *prunings) note(dropped []*entry, now time.Duration) {
+	if n := len(p.batches); n == 0 || now-p.batches[n-1].began >= batchSpan {
+		p.batches = append(p.batches, prunedBatch{now, map[block.Ref]time.Duration{}})
 	}
 	for _, e := range dropped {
-		h.prunedAt[e.ref] = now
+		p.batches[len(p.batches)-1].at[e.ref], p.highest = now, max(p.highest, e.Header.Seq)
 	}
 }
 
-func (h *history) forgetPruned(before time.Duration) {
-	maps.DeleteFunc(h.prunedAt, func(_ block.Ref, at time.Duration) bool { return at < before })
+func (p *prunings) forget(before time.Duration) {
+	p.since, p.batches = before, slices.DeleteFunc(p.batches, func(b prunedBatch) bool { return b.began+batchSpan <= before })
 }
 
 // maxClearings bounds those of a producer. To forget one can only bring blocks back until the next pruning.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -109,7 +110,7 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 		r.dropFetched(h, released)
 		r.expireEvicted(h)
 		r.index.storeEnds(h)
-		h.forgetPruned(r.index.clock - r.window)
+		h.prunings.forget(r.index.clock - r.window)
 		r.index.releaseAside(h, released, func(a *aside) bool { return r.index.clock-a.Saved >= r.window+r.grace })
 		h.laggards, h.tracing = nil, r.beginTraces(h, released)
 		if h.tracing {
@@ -243,7 +244,7 @@ func (r *retention) dropThrough(h *history, seq uint64, stays func(*entry) bool)
 	passed := h.entries.in(0, seq+1)
 	dropped := slices.DeleteFunc(slices.Clone(passed), stays)
 	r.recordEnds(h, passed)
-	h.notePruned(dropped, r.index.clock)
+	h.prunings.note(dropped, r.index.clock)
 	if last := dropped[len(dropped)-1]; !last.old && last.Header.Seq < h.latest.Seq && len(h.versions(last.Header.Seq+1)) == 0 {
 		h.noteLoose(last.Header)
 		r.index.markUnwritten(h)
@@ -267,8 +268,8 @@ func (r *retention) dropThrough(h *history, seq uint64, stays func(*entry) bool)
 		for _, e := range dropped {
 			h.delete(e)
 		}
-		h.arrivals = slices.DeleteFunc(h.arrivals, func(a arrival) bool { return a.seq <= seq && len(h.versions(a.seq)) == 0 })
 	}
+	h.forgetArrivals(seq, slices.MaxFunc(dropped, func(a, b *entry) int { return cmp.Compare(a.serial, b.serial) }).serial)
 	r.index.touch(h)
 }
 

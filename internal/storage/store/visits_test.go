@@ -32,6 +32,10 @@ func TestSavingAndPruningDoNotVisitTheMiddleOfAHistory(t *testing.T) {
 	if got := h.bytesFrom(21); got != above {
 		t.Errorf("%d bytes lie above a hole, and not %d", got, above)
 	}
+	arrival := &h.arrivals[500]
+	if r.dropThrough(h, 10, func(*entry) bool { return false }); &h.arrivals[490] != arrival {
+		t.Error("pruning has moved the later arrivals")
+	}
 	middle := &h.entries.loose[400]
 	if h.delete(h.entries.loose[1]); &h.entries.loose[399] != middle {
 		t.Error("dropping an early block has moved the later ones")

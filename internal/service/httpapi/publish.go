@@ -81,13 +81,10 @@ func parseSigner(query url.Values, name string, key *larkcast.Key) error {
 	return nil
 }
 
-// notingTries tells the node of a publish that is turned away before its body has memory, so that the node can take the retry.
-func (a api) notingTries(e endpoint) endpoint {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		if d, _, err := a.parsePublish(r.URL.Query()); err == nil && d.RequestID != "" && !d.Retry && d.Producer != a.node.Key() {
-			_ = a.node.AdmitsDraft(d, 0) // the endpoint gives the answer
-		}
-		return e(w, r)
+// noteTry tells the node of a publish that may be turned away before its body has memory, so that the node can take the retry.
+func (a api) noteTry(r *http.Request) {
+	if d, _, err := a.parsePublish(r.URL.Query()); err == nil && d.RequestID != "" && !d.Retry && d.Producer != a.node.Key() {
+		_ = a.node.AdmitsDraft(d, 0) // the endpoint gives the answer
 	}
 }
 

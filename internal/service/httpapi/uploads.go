@@ -61,8 +61,8 @@ type upload struct {
 	passed *waiter // or nil
 }
 
-// limiting has e read a body of at most limit bytes, or refuses the request.
-func (p *uploads) limiting(limit int64, e endpoint) endpoint {
+// limiting has e read a body of at most limit bytes, or refuses the request. If there is no room at once, it first calls delayed.
+func (p *uploads) limiting(limit int64, e endpoint, delayed func(*http.Request)) endpoint {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if r.ContentLength == 0 {
 			return e(w, r)
@@ -80,7 +80,11 @@ func (p *uploads) limiting(limit int64, e endpoint) endpoint {
 		}
 		size = min(size, maxCharge)
 		var err error = errNoRoom
-		if p.await(u, size) {
+		admitted := p.admitAtOnce(u, size)
+		if !admitted {
+			delayed(r)
+		}
+		if admitted || p.await(u, size) {
 			defer u.Close()
 			paced := *r
 			paced.Body = u
@@ -117,6 +121,13 @@ func (p *uploads) admit(u *upload, size int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.take(u, size, 0)
+}
+
+// admitAtOnce gives a new body its memory, if there is room and none waits for it.
+func (p *uploads) admitAtOnce(u *upload, size int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.waiting) == 0 && p.take(u, size, 0)
 }
 
 // await gives a body its memory, in its turn. If it had to try again instead, others could be luckier every time.

@@ -370,6 +370,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `throttled-pings-and-roll-call` | `35a5fa8c` | [restart-of-a-machine](restart-of-a-machine.md) |
 | `starved-one-processor`, `whole-vote-writes` | `34439722` | [storm-cpu](storm-cpu.md) |
 | `five-thousand-voters` | `1ef3742d` | [storm-cpu](storm-cpu.md) |
+| `not-full-for-a-returning-peer`, `quick-return-from-backoff` | `b2fc54a8` | [backoff-after-a-heal](bugs/backoff-after-a-heal.md) |
 | `wait-for-2048`, `whole-ticks-under-lag`, `no-verdict-after-a-block` | `ff47fb73` | [storm-roofline](storm-roofline.md) |
 | `votes-storm-switches` | `015056af` | [votes-storm](votes-storm.md) |
 | `votes-always-lowest` | `68a46f5` | [votes-give-way](votes-give-way.md) |

@@ -1026,3 +1026,4 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A block that is signed again and arrives late looks like a fork (open)](late-block-signed-again-looks-like-a-fork.md)
 - [A node that was over 8 s behind fetched the votes in its own queue](counted-votes-fetched-again.md)
 - [A backlog of votes kept its memory for good](backlog-memory-kept.md)
+- [Voters back off after a heal, though their votes fit (open)](backoff-after-a-heal.md)

@@ -201,14 +201,11 @@ func (in *intake) due(which int) env.Time {
 
 // room returns the weight up to which a queue's votes are added to their batch.
 func (in *intake) room(which int) int {
-	b, longest := in.batchFor(which), longestJob
-	if b == &in.background {
-		longest = longestBackground
-	}
+	b := in.batchFor(which)
 	if which != leaf || len(b.entries) > 0 {
 		return maxBatch
 	}
-	return int(min(max(b.rate*longest.Seconds(), maxBatch), largestBatch))
+	return int(min(max(b.rate*longestJob.Seconds(), maxBatch), largestBatch))
 }
 
 // fillsBatch reports whether the votes for this node alone wait for a full batch. A strained node has its own pace.

@@ -42,6 +42,18 @@ func TestBackoff_ASuddenLoadFromEveryRelayLosesNoVote(t *testing.T) {
 	expectDelivered(t, homePlan(t, 8, "blocks.size=100", "votes.rate=800"))
 }
 
+// The uplinks have room for the votes, and are full for a few seconds only with those that a healed side fetches.
+func TestBackoff_AHealRefusesNoCast(t *testing.T) {
+	knownbug.Expect(t, "of the casts were refused")
+	for seed := 1; seed <= 24 && !t.Failed(); seed++ {
+		p := homePlan(t, 2, fmt.Sprint("seed=", seed), "duration=40s", "drain=12s", "blocks.size=100", "votes.rate=150")
+		p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Partition, At: 6 * time.Second, For: 12 * time.Second, Nodes: []int{4, 5, 6, 7}})
+		if v := simulate(t, p).Votes; v.Accepted < 0.95 {
+			t.Errorf("with seed %d, %.0f%% of the casts were refused", seed, 100*(1-v.Accepted))
+		}
+	}
+}
+
 // fallPlan has a voter offer two votes of 32 KB a second, while its uplink falls.
 func fallPlan(t *testing.T, seed int, fromMbit, toMbit float64) *plan.Plan {
 	p, voter := loudPlan(t, fmt.Sprint("seed=", seed), "nodes=8", "duration=30s", "drain=22s", "blocks.size=100", "votes.size=32000", "votes.rate=2")

@@ -1,0 +1,30 @@
+# Voters back off after a heal, though their votes fit (open)
+
+**Found by** an independent tester (a model), on eight real nodes with uplinks of 20 Mbit/s.
+
+## How it showed
+
+For 40 s after a partition had healed, 17% of the casts were refused. No accepted vote was lost. It does not happen in every run: in the simulator, 6 to 8 of 24 heals.
+
+## Cause
+
+The side that was cut off fetches up to 20 s of votes. That uses up its peers' share for answers and queues on their uplinks, so they say that they are [full](full-uplinks-lose-accepted-votes.md).
+Voters halve their rate, and regain 2% a second.
+
+## Failed attempts
+
+Simulated, with eight nodes on 4 Mbit/s: 24 heals, and 12 falls of all uplinks to between 1 and 1.8 Mbit/s. The two attempts had different lengths of run.
+
+| | heals with refusals; their shares' sum | falls that lose votes; their shares' sum |
+| --- | --- | --- |
+| as it is | 6; 1.29 | 5; 0.12 |
+| [A node is not full for what it serves to a peer that lacks most of a slot](../alternatives/not-full-for-a-returning-peer.patch) | 5; 0.74 | 7; 0.18 |
+| as it is, in longer runs | 8; 1.51 | 5; 0.12 |
+| [A voter returns quickly to the rate that was carried before](../alternatives/quick-return-from-backoff.patch) | 8; 0.76 | 5; 0.14 |
+
+Each about halves the refusals, and each loses more accepted votes where the links have really fallen. A refused cast can be repeated, so neither was taken.
+A peer behind a full relay also lacks whole slots, which is why the first cannot tell the two apart.
+
+## Test
+
+`TestBackoff_AHealRefusesNoCast` is marked as expected to fail.

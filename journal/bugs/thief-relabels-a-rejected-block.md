@@ -13,7 +13,7 @@ No hash covers a label, and nothing shows when a header was signed. A sealed his
 ## Fix
 
 The owner's correction has spread before the seal, and the thief's cannot. So a node takes another label for a sealed key's rejected body only once its witnesses list that header:
-two trusted nodes, or most contacts if it reaches none, or one sentry. They are the same that attest an expired fork. When any peer lists such a header, the node asks them.
+two trusted nodes, or most contacts if it reaches fewer, or one sentry. They are the same that attest an expired fork. When any peer lists such a header, the node asks them.
 
 | option | verdict |
 | --- | --- |
@@ -21,6 +21,9 @@ two trusted nodes, or most contacts if it reaches none, or one sentry. They are 
 | As many contacts as confirm a block | A thief with two more nodes has those, and each node that believes them adds one. |
 | The header's age, against the time of the seal | The thief gives the age. |
 | Count a witness that has pruned the number as a yes | A thief would only have to wait for that. |
+
+The first version went by trusted nodes as soon as it reached one, and then waited for a second. A tester (a model) showed that confirmed corrections never came while two of three were down (`one-trusted-node-keeps-a-corrected-label-out`).
+Whoever can keep one away can keep both away, so contacts now decide then. The same holds for expired forks, which gave no gap while just one was in reach.
 
 ## Test
 

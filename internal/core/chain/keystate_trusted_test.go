@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -121,5 +122,38 @@ func TestSealStaysAgainstAnswersFromBeforeIt(t *testing.T) {
 	a.give(a.nodes, a.removal())
 	if a.run(5 * time.Second); a.plain.Store.KeyState(a.nodes[0].key).Phase != store.KeySealed {
 		t.Error("the seal has ended")
+	}
+}
+
+func TestSealStaysAgainstTrustedNodesThatWereListedAfterIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 1)
+	end, later := w.history(1, 3, 100)[2], w.nodes[5:]
+	w.isolate(5, 6, 7)
+	forged := w.extend(end, 1, later)[0]
+	listed := *w.network
+	w.setNetwork(w.nodes[:5], sealingAt(end))
+	w.setNetwork(w.nodes, func(n *network.Network) { *n = listed; removing(n) })
+	w.run(time.Minute)
+	w.nodes[1].restart(nil)
+	w.isolate()
+	w.redial()
+	w.trust(later...)
+	if w.run(time.Minute); w.nodes[1].holds(forged) || w.nodes[2].holds(forged) {
+		t.Error("a sealed node has taken the thief's block")
+	}
+}
+
+func TestAnOldListWithOtherTrustedNodesSealsNoReturnedKey(t *testing.T) {
+	knownbug.Expect(t, "lacks the later block")
+	w := newWorld(t, 8, 1)
+	end, stale, listed := w.history(1, 3, 100)[2], w.nodes[1], *w.network
+	w.setNetwork([]*node{stale}, sealingAt(end))
+	missed := w.nodes[0].publish(100)
+	w.run(5 * time.Second)
+	w.setNetwork(w.nodes, func(n *network.Network) { *n = listed; removing(n) })
+	w.trust(w.nodes[5:]...)
+	if w.run(time.Minute); !stale.holds(missed) {
+		t.Error("the node lacks the later block")
 	}
 }

@@ -15,7 +15,9 @@ import (
 // The key signs the same bytes on two disks, so no node holds both headers, and all heads agree.
 func TestOtherLabelOfARejectedBlockIsFound(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ sealed, bodyKept bool }{"passed": {}, "with its body": {bodyKept: true}, "under a seal": {sealed: true}} {
+	for name, c := range map[string]struct{ sealed, bodyKept, oneTrusted bool }{
+		"passed": {}, "with its body": {bodyKept: true}, "under a seal": {sealed: true}, "with one trusted node up": {sealed: true, oneTrusted: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			w, producer := rejectingWorld(t, 8)
 			n, first, second := w.nodes[7], w.body(100), w.body(100)
@@ -37,6 +39,11 @@ func TestOtherLabelOfARejectedBlockIsFound(t *testing.T) {
 			good := w.confirm(producer.submit(chain.Request{Body: first}))
 			if end := w.confirm(producer.submit(chain.Request{Body: second})); c.sealed {
 				w.setNetwork(w.nodes, sealingAt(end))
+			}
+			if c.oneTrusted {
+				w.trust(w.nodes[1:4]...)
+				w.nodes[1].kill()
+				w.nodes[2].kill()
 			}
 			f := stream.Follow(n.Store, nil)
 			events(f)

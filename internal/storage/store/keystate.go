@@ -2,8 +2,10 @@ package store
 
 import (
 	"cmp"
+	"encoding/hex"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
@@ -35,7 +37,24 @@ type KeyState struct {
 	Revocable bool
 	// Agreed says that most trusted nodes have stated the seal.
 	Agreed bool
+	// Trusted names the trusted nodes that were listed when the seal came.
+	Trusted NodeTags
 }
+
+// NodeTags is the first bytes of some nodes' keys, in hex.
+type NodeTags string
+
+func tagOf(key ident.Key) string { return hex.EncodeToString(key[:4]) + "," }
+
+func tagsOf(nodes []network.Trusted) (tags NodeTags) {
+	for _, n := range nodes {
+		tags += NodeTags(tagOf(n.Key))
+	}
+	return tags
+}
+
+// Has reports whether a node is among them.
+func (tags NodeTags) Has(key ident.Key) bool { return strings.Contains(string(tags), tagOf(key)) }
 
 // departure is the stored state of a key that has left.
 type departure struct {
@@ -54,6 +73,7 @@ type term struct {
 	Sealed    bool          `json:"sealed,omitempty"`
 	Revocable bool          `json:"revocable,omitempty"`
 	Agreed    bool          `json:"agreed,omitempty"`
+	Trusted   NodeTags      `json:"trusted,omitempty"`
 }
 
 func (t term) sealedForGood() bool { return t.Sealed && !t.Revocable }
@@ -62,14 +82,16 @@ func (t term) sealedForGood() bool { return t.Sealed && !t.Revocable }
 func (t *term) sealBy(at time.Duration) { t.SealAt = cmp.Or(min(t.SealAt, at), -1) }
 
 // under returns a departure once the lists have some entries for its key, at a time on the clock of SealAt.
-func (d departure) under(entries []network.Retired, revocable bool, now time.Duration) departure {
+func (d departure) under(entries []network.Retired, revocable bool, trusted NodeTags, now time.Duration) departure {
 	ends := slices.DeleteFunc(slices.Clone(entries), func(r network.Retired) bool { return r.Seq == 0 && r.Sealed })
 	if len(ends) > 0 || len(entries) > 0 && !revocable || !d.sealedForGood() {
 		d.ends = ends
 	}
 	if !d.sealedForGood() {
 		d.Sealed = len(entries) > 0 && entries[0].Sealed
-		d.Revocable = d.Sealed && revocable
+		if d.Revocable = d.Sealed && revocable; d.sealedForGood() {
+			d.Trusted = trusted
+		}
 	}
 	if d.sealedForGood() {
 		d.sealBy(now)
@@ -92,6 +114,7 @@ func (s *Store) NoteLists(n *network.Network, revocable func(ident.Key) bool, no
 	for _, r := range network.JoinRetired(n.Retired) {
 		entries[r.Key], isRevocable[r.Key] = append(entries[r.Key], r), r.Sealed && revocable(r.Key)
 	}
+	trusted := tagsOf(n.Trusted)
 	s.update(func() {
 		x, d, clock := s.index, &s.index.departures, s.epoch+now
 		earlier, others := d.former, d.notOnlyFormer
@@ -111,7 +134,7 @@ func (s *Store) NoteLists(n *network.Network, revocable func(ident.Key) bool, no
 			if !known {
 				old.term = d.newTerm(key, clock, x.retention)
 			}
-			if next := old.under(own, isRevocable[key], clock-d.paused); !known || next.term != old.term || !slices.Equal(next.ends, old.ends) {
+			if next := old.under(own, isRevocable[key], trusted, clock-d.paused); !known || next.term != old.term || !slices.Equal(next.ends, old.ends) {
 				x.setDeparture(key, next)
 			}
 			if !former || own != nil {
@@ -168,7 +191,7 @@ func (s *Store) EachKeyState(each func(ident.Key, KeyState)) {
 }
 
 func (s *Store) stateOf(d *departure) KeyState {
-	state := KeyState{Phase: KeyOpen, SealAt: d.SealAt + s.index.departures.paused - s.epoch, Ends: d.ends, Revocable: d.Revocable, Agreed: d.Agreed}
+	state := KeyState{Phase: KeyOpen, SealAt: d.SealAt + s.index.departures.paused - s.epoch, Ends: d.ends, Revocable: d.Revocable, Agreed: d.Agreed, Trusted: d.Trusted}
 	if d.Sealed {
 		state.Phase = KeySealed
 	}
@@ -221,7 +244,7 @@ func (s *Store) NoteSealAgreed(key ident.Key) {
 func (s *Store) LiftSeal(key ident.Key) {
 	s.update(func() {
 		if state, left := s.index.departures.byKey[key]; left {
-			state.Sealed, state.Agreed, state.ends = false, false, nil
+			state.Sealed, state.Agreed, state.Trusted, state.ends = false, false, "", nil
 			s.index.setDeparture(key, state)
 		}
 	})

@@ -3,6 +3,7 @@ package stream
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -157,26 +158,27 @@ func (x *expired) owe(p store.Position) {
 
 // noteExpiredParent comes before a lane takes a block. The branch that a key went on with has no record, so only its next
 // block shows that the reader has missed one. A parent inside the window is left to the node's own search, and one that
-// was replaced after its child was made may never have left its producer. The end of a side branch is judged by its record.
+// was replaced after its child had come may never have left its producer. The end of a side branch is judged by its record.
 func (f *Follower) noteExpiredParent(l *lane, child *block.Header) {
 	p := position.ParentOf(child)
 	onBranch := child.Seq > l.Seq || l.StillLacks(store.Position{Producer: child.Producer, Seq: child.Seq, Hash: child.Hash})
 	if p == l.Position || !onBranch || f.store.FindHeader(p.Producer, p.Seq, p.Hash) != nil {
 		return
 	}
-	if f.store.Leases.Overdue(p.Producer, p.Seq) && l.AvoidedParent(child) && !f.parentReplaced(child) {
+	overdue := f.store.Leases.Overdue(p.Producer, p.Seq) || f.store.Leases.Overdue(p.Producer, child.Seq)
+	if overdue && l.AvoidedParent(child) && !f.parentReplaced(child) {
 		l.NoteLacking(p)
 		l.expired.owe(p)
 	}
 }
 
-// parentReplaced reports whether a block's missing parent was replaced after the block was made. A key that goes on from the original
-// after a replacement has not lost it: the replacement is another node's. Once that is pruned its record counts,
+// parentReplaced reports whether a block's missing parent was replaced after the node had saved the block, and so had sought the parent.
+// Otherwise the replacement may be a standby's, and the parent confirmed. Once the replacement is pruned its record counts,
 // unless a record has the missing block's header too, which shows that a node saved it.
 func (f *Follower) parentReplaced(child *block.Header) (found bool) {
 	p := position.ParentOf(child)
 	if h := f.store.Replacement(p.Producer, p.Seq); h != nil {
-		return f.store.Order(child).Compare(f.store.Order(h)) < 0
+		return f.savedAt(child) <= f.savedAt(h)
 	}
 	ends, _ := f.store.EndsToTell(p.Producer) // the lane's copy may be from before the pruning
 	for _, e := range ends {
@@ -188,6 +190,16 @@ func (f *Follower) parentReplaced(child *block.Header) (found bool) {
 		}
 	}
 	return found
+}
+
+// savedAt returns when a held block was saved, on the store's clock.
+func (f *Follower) savedAt(h *block.Header) (at time.Duration) {
+	for _, b := range f.store.History(h.Producer).Between(h.Seq, h.Seq) {
+		if b.SameBlock(h) {
+			at = b.Saved
+		}
+	}
+	return at
 }
 
 // isOwed also judges a record that may yet be attested, so that the mark remembers what its anchors prove now.

@@ -80,6 +80,22 @@ func TestLostParent_ThatWasReplacedIsAGapOnlyIfTheKeyWentOnFromIt(t *testing.T) 
 	}
 }
 
+// A standby that was cut off has replaced block 7 long after block 8, which the node gets only past the window.
+func TestLostParent_ThatAStandbyReplacedLaterIsAGap(t *testing.T) {
+	for _, since := range []time.Duration{st.Retention, time.Minute} {
+		own, other := signed(7, func(item *store.Item) { item.Header.Replaces = item.Header.Seq == 7 }), signed(8, otherBytes(7, 8))
+		s := storeWith(t, own[:6]...)
+		st.Must(t, s.Consumers.Create("app", nil))
+		st.Save(t, s, 2*st.Retention-since, own[6])
+		other[7].Age = 3 * st.Retention / 2
+		st.Save(t, s, 2*st.Retention, other[7])
+		f := stream.Follow(s, reached(t, own))
+		expect(t, f, "conflict(a7) a8'")
+		s.Leases.SetVersionGone(st.After(other[6]))
+		expect(t, f, "gap(a7-7)")
+	}
+}
+
 func TestLostParent_WhoseReplacementHasNoRecordIsNoGap(t *testing.T) {
 	own, other := signed(8, func(item *store.Item) { item.Header.Replaces = item.Header.Seq == 7 }), signed(8, otherBytes(7, 8))
 	s := storeWith(t, slices.Concat(own[:6], other[7:], own[6:])...)

@@ -22,13 +22,15 @@ func (ag *Agreement) missedReturn(key ident.Key) bool {
 	if state.Agreed {
 		return true
 	}
-	if !ag.holdBeyond(key, state.Ends) {
+	// A node that was listed after the seal's entries had gone has never heard of it.
+	couldKnow := func(v *view) bool { return state.Trusted.Has(v.key) }
+	if log.Count(ag.views, couldKnow) < ag.node.Trust.Majority() || !ag.holdBeyond(key, state.Ends) {
 		return false
 	}
 	// An answer from before the node's present lists may be from before the seal, and that block a thief's.
 	denies := func(v *view) bool {
 		e := v.states[key]
-		return v.whole && v.wholeAsOf >= ag.listsSince && e != nil && !e.state.Sealed
+		return couldKnow(v) && v.whole && v.wholeAsOf >= ag.listsSince && e != nil && !e.state.Sealed
 	}
 	if log.Count(ag.views, denies) >= ag.node.Trust.Majority() {
 		return true

@@ -8,7 +8,7 @@ import (
 )
 
 // Witnesses returns the peers to ask whether the network has saved a block, and how many must say so: most contacts, or one sentry.
-// Where the node reaches trusted nodes, it goes by two of those instead: two are among a block's confirmations, and one may be hostile.
+// Where the node reaches two trusted nodes, it goes by two of those instead: two are among a block's confirmations, and one may be hostile.
 // It has the other trusted nodes dialed for the next call.
 func (nd *Node) Witnesses() (peers []*peer.Peer, needed int) {
 	all := slices.Concat(nd.Table.Private(), nd.Contacts())
@@ -25,8 +25,8 @@ func (nd *Node) Witnesses() (peers []*peer.Peer, needed int) {
 			peers = append(peers, p)
 		}
 	}
-	if len(peers) > 0 {
-		return peers, min(Seconded, listed)
+	if needed = min(Seconded, listed); listed > 0 && len(peers) >= needed {
+		return peers, needed
 	}
 	return all, quorum.Majority(len(nd.Contacts()))
 }

@@ -4,7 +4,7 @@
 
 Among 10,000 real nodes, the block after a mass restart or a heal took 3 s at the nodes that the fault had not touched. Calm blocks took 1.4 s.
 
-We expected the returning nodes to be the load. [Profiles of 2,000 real nodes](speed-at-scale.md) showed that the *others* took two and a half times as much extra CPU, for 8 s, and in no one function.
+We expected the returning nodes to be the load. [Profiles of 2,000 real nodes](speed-at-scale.md) showed that the *others* took twice as much extra CPU over 8 s, and in no one function.
 So we counted sends by type and second, in the simulator. A packet costs a machine about 0.1 ms, with its tunnel.
 
 | sends of a node in a second | all | the largest parts |
@@ -34,7 +34,7 @@ Simulated: `mass-faults` shortened, 20 nodes on two cores at `--slowdown 1.5 --l
 | That, with 8 first Seeks in place of 72 for a missed block | 300 | 1.45 | 2.24 |
 | That too, with the chain's alarms and hints paused | 300 | 1.42 | 1.70 |
 
-Pausing only the bytes gains nothing, since the packets fill the machines without them. One seed moves a figure by 0.3 s, so the last two rows show no gain.
+Pausing only the bytes gains nothing, since the packets fill the machines without them. One seed moves a figure by 0.3 s, so the last two rows show no gain. On [real machines](speed-at-scale.md#the-second-question-written-before-the-run) the pause took the block after a heal from 1.10 to 0.78 s, and did nothing for the one after a restart.
 
 Pausing every timer is a little faster, and we did not take it. It delays the polls by which a node learns that it is behind, and a start's dials while its wait for answers runs on. Both decide whether "ready" is true.
 The code is in `alternatives/pause-all-timers.patch` and `pause-seeks-and-polls.patch`.

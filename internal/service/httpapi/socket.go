@@ -82,10 +82,18 @@ func DialUnix(ctx context.Context, dir string) (net.Conn, error) {
 	return DialSocket(ctx, filepath.Join(dir, datadir.SocketFile))
 }
 
+// sendBuffer lets a usual block leave in one write. With less, both ends wait for a processor again after each 200 KB.
+const sendBuffer = 2 << 20
+
 // DialSocket connects to a Unix socket, however long its path.
 func DialSocket(ctx context.Context, path string) (net.Conn, error) {
 	return viaShortPath(path, func(path string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", path)
+		conn, err := new(net.Dialer).DialUnix(ctx, "unix", nil, &net.UnixAddr{Net: "unix", Name: path})
+		if err != nil {
+			return nil, err
+		}
+		_ = conn.SetWriteBuffer(sendBuffer) // the system may allow less, which is only slower
+		return conn, nil
 	})
 }
 

@@ -12,7 +12,7 @@ The queue moved through its array and never let go of it. The dropped votes were
 
 ## Fix
 
-A queue or a batch that has held a backlog takes a new array when that is over. The dropped votes are forgotten 25 s after the last of them.
+A queue uses its array again, and gives it back 5 s after the last backlog. So does a batch. The dropped votes are forgotten 25 s after the last of them.
 
 ## Test
 
@@ -20,4 +20,10 @@ A queue or a batch that has held a backlog takes a new array when that is over. 
 
 ## Cost
 
-A starved node grows its queue again in each pause.
+A queue's array doubles, so the longest takes 12.6 MB for a while, where it took about 6.
+
+## A first try that cost too much
+
+It let go of the array whenever a backlog was over, which on a starved node is after each block. And a queue that never emptied moved through one array after another, as it always had.
+On 2,000 real nodes, the first touch of fresh pages was then 12% of a node's CPU, and we put about a third of that down to queues and batches.
+`TestBacklog_OneThatComesWithEachBlockTakesNoFreshMemory` failed with it: a vote took 548 bytes, against 319 without pauses.

@@ -155,6 +155,31 @@ func TestBacklog_ItIsVerifiedInLargeBatchesAsFarAsTheyStayShort(t *testing.T) {
 	}
 }
 
+func TestBacklog_OneThatComesWithEachBlockTakesNoFreshMemory(t *testing.T) {
+	s := newStorm(t, 50, func(w *world) { w.suite = trusting{} })
+	s.intake.deliver = func(*wire.Vote, bool) {}
+	bytesForEach := func(pause time.Duration) float64 {
+		datagrams := s.datagrams(3 * time.Second)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for nth, datagram := range datagrams {
+			s.takes = nil
+			if nth < 300 {
+				s.takes = map[env.Work]time.Duration{env.VerifyVotes: pause}
+			}
+			s.arrive(datagram, 1)
+		}
+		runtime.ReadMemStats(&after)
+		return float64(after.TotalAlloc-before.TotalAlloc) / float64(len(datagrams)*stormBatch)
+	}
+	bytesForEach(0)
+	calm := bytesForEach(0)
+	bytesForEach(maxPause)
+	if paused := bytesForEach(maxPause); paused > 1.1*calm {
+		t.Errorf("a vote takes %.0f bytes, and %.0f without pauses", paused, calm)
+	}
+}
+
 func TestBacklog_ItsMemoryIsGivenBack(t *testing.T) {
 	s := newStorm(t, 50, func(w *world) { w.suite = trusting{} })
 	s.intake.deliver = func(*wire.Vote, bool) {}

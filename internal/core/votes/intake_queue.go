@@ -27,18 +27,17 @@ const (
 
 // queue is votes that wait for the tick.
 type queue struct {
-	entries []entry
-	bytes   int      // of the entries' data
-	opened  env.Time // when the first came
-	flushed env.Time // when some were last taken out
+	// entries is a part of array. A storm's backlog comes and goes with each block, and fresh memory is dear in a virtual machine, so that is kept.
+	entries, array []entry
+	bytes          int      // of the entries' data
+	opened         env.Time // when the first came
+	flushed        env.Time // when some were last taken out
 	// complete says that nothing is gained by waiting for more.
 	complete bool
 	// awaited says that consensus or a peer waits for one of the votes.
 	awaited bool
 	// askers answer the wants that wait for these votes.
 	askers []func()
-	// backlogged says that entries is part of an array that has held a backlog.
-	backlogged bool
 }
 
 func (q *queue) push(now env.Time, e entry) {
@@ -47,7 +46,20 @@ func (q *queue) push(now env.Time, e entry) {
 	}
 	e.queued, q.awaited = now, q.awaited || urgent(e.vote)
 	q.bytes += len(e.vote.Data)
+	if len(q.entries) == cap(q.entries) {
+		q.makeRoom()
+	}
 	q.entries = append(q.entries, e)
+}
+
+// makeRoom moves the entries to the start of the array, or of a larger one if they take over half of it.
+func (q *queue) makeRoom() {
+	if 2*len(q.entries) >= len(q.array) {
+		q.array = make([]entry, max(2*len(q.array), 1))
+	}
+	moved := copy(q.array, q.entries)
+	clear(q.entries)
+	q.entries = q.array[:moved]
 }
 
 // waited returns how long the oldest entry has been in the queue.
@@ -58,19 +70,14 @@ func (q *queue) waited(now env.Time) time.Duration {
 	return now - q.entries[0].queued
 }
 
-// remove deletes the entries from first up to, but without, end. It moves none of a long rest, and gives a backlog's memory back.
+// remove deletes the entries from first up to, but without, end. It moves none of a long rest.
 func (q *queue) remove(first, end int) {
-	q.backlogged = q.backlogged || len(q.entries) > largestBatch
-	if end == len(q.entries) {
-		if q.entries = slices.Delete(q.entries, first, end); q.backlogged {
-			q.entries, q.backlogged = append([]entry(nil), q.entries...), false
-		}
-		return
-	}
 	removed := end - first
 	copy(q.entries[removed:end], q.entries[:first])
 	clear(q.entries[:removed])
-	q.entries = q.entries[removed:]
+	if q.entries = q.entries[removed:]; len(q.entries) == 0 {
+		q.entries = q.array[:0]
+	}
 }
 
 // idSet is different short IDs.
@@ -145,9 +152,6 @@ func (b *verification) reset() {
 	clear(b.votes)
 	b.fresh.clear()
 	b.entries, b.votes, b.genuine, b.verdicts = b.entries[:0], b.votes[:0], b.genuine[:0], b.verdicts[:0]
-	if b.weight <= maxBatch && cap(b.entries) >= largestBatch { // a backlog is over
-		*b = verification{fresh: newSet(0, 0), took: b.took, rate: b.rate}
-	}
 	b.running, b.weight, b.unverified = false, 0, 0
 }
 
@@ -353,6 +357,9 @@ func (in *intake) timed(b *verification, done func()) func() {
 func (in *intake) drain(q *queue, b *verification, room int) {
 	now, wall := in.env.Now(), in.window.now()
 	looked, copies, takes := 0, 0, time.Duration(0)
+	if len(q.entries) > behindVotes {
+		in.backlogAt = now
+	}
 	if len(q.entries) > maxBatch { // a vote that would expire in the batch takes the place of one that would not
 		takes = min(b.took[0], b.took[1])
 	}
@@ -498,6 +505,25 @@ func (in *intake) countLosses() {
 		}
 	}
 	in.losses.expire(in.uncounted, in.firstQueued())
+	in.shrink()
+}
+
+// shrink gives back the memory of a backlog, once there has been none for a Window.
+func (in *intake) shrink() {
+	if in.env.Now() < in.backlogAt+Window {
+		return
+	}
+	for which := range queues {
+		if q := &in.queues[which]; len(q.array) > behindVotes && len(q.entries) <= maxBatch {
+			q.array = slices.Clip(append([]entry(nil), q.entries...))
+			q.entries = q.array
+		}
+	}
+	for _, b := range []*verification{&in.batch, &in.background} {
+		if !b.running && cap(b.entries) > behindVotes {
+			*b = verification{fresh: newSet(0, 0), took: b.took, rate: b.rate}
+		}
+	}
 }
 
 // firstQueued returns the first slot that has a vote which may yet enter the window, counted or not.

@@ -182,7 +182,7 @@ func (n *caller) Opened(*session.Session, bool) {
 	digest, tally := func() { n.send(n.model.digest.Load()) }, func() { n.send(n.model.tally.Load()) }
 	keys := func() { n.ask(wire.WordKeys, wire.Marshal(new(wire.KeysQuery))) }
 	n.send(&wire.Ping{Claims: claims()})
-	n.send(&wire.Find{Target: n.env.Rand.Uint64(), Limit: wire.MaxContacts})
+	n.send(&wire.Find{Target: n.env.Rand.Uint64(), Depth: 6, Limit: wire.MaxContacts}) // the depth stands in for the answers, which would end the search
 	n.send(new(wire.Check))
 	n.ask(wire.WordSeals, nil)
 	var first func()

@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -34,6 +35,21 @@ func TestSummaries_TrustedNodesFindABlockThatOnlyACallerHolds(t *testing.T) {
 	h := b.sign(0, 1, ident.Hash{}, body)
 	caller.push(h, body)
 	b.until(4*time.Second, "a trusted node has the block", func() bool { return log.Count(b.trusted, func(n *node) bool { return n.holds(h) }) > 0 })
+}
+
+// A listed node asks the others only as a matter of routine, and needs answers from after its lists changed.
+func TestSummaries_AListedNodeStillLiftsAnOldListsSeal(t *testing.T) {
+	t.Parallel()
+	a := newAgreeing(t)
+	stale := a.trusted[0]
+	a.give([]*node{stale}, a.seal())
+	a.run(10 * time.Second)
+	missed := a.nodes[0].publish(100)
+	a.trusted[4].kill()
+	a.give(slices.DeleteFunc(slices.Clone(a.nodes), func(n *node) bool { return n == stale || n == a.trusted[4] }), a.removal())
+	a.run(20 * time.Second)
+	a.give([]*node{stale}, a.removal())
+	a.until(20*time.Second, "it has the later block", func() bool { return stale.holds(missed) })
 }
 
 func TestSummaries_ASealComesAsSoonAsByPolls(t *testing.T) {

@@ -27,7 +27,7 @@ type trustedPolls struct {
 	// summary is its latest, or has no slots.
 	summary wire.VoteTally
 	arrived env.Time
-	// The slots before differs have agreed with a summary, back to the one that came at since.
+	// The slots before differs have agreed with the last summary that had them, back to the one that came at since.
 	differs uint64
 	since   env.Time
 }
@@ -101,9 +101,10 @@ func (v *Votes) OnVoteSummary(from *peer.Peer, votes []byte) {
 		t.summary = wire.VoteTally{}
 		return
 	}
-	if t.arrived = now; t.differs < t.summary.First {
-		t.differs, t.since = t.summary.First, now
+	if t.differs < t.summary.First {
+		t.since = now
 	}
+	t.differs, t.arrived = t.summary.First, now // a slot that has agreed may have got a late vote
 	if !r.summarized(from, t) && stoodIn && now >= t.due {
 		r.timer.Within(max(r.polled+minPoll-now, 0))
 	}

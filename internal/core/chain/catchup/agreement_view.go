@@ -102,14 +102,14 @@ func (ag *Agreement) ask(v *view) {
 }
 
 // OnSummary takes the Keys of a listed node's summary for the answer to a routine question, if no state has changed.
-// It comes on that node's own session and is never quoted, so it needs no signature.
+// It comes on that node's own session and is never quoted, so it needs no signature. But it may be from before a change of the lists.
 func (ag *Agreement) OnSummary(from ident.Key, keys []byte) {
 	var w wire.KeysWord
 	i := slices.IndexFunc(ag.views, func(v *view) bool { return v.key == from })
 	if i < 0 || wire.Unmarshal(keys, &w) != nil {
 		return
 	}
-	if v := ag.views[i]; v.whole && v.fresh && !v.inquiry.Open() && v.query == (wire.KeysQuery{Run: w.Run, After: w.Through}) {
+	if v := ag.views[i]; v.whole && v.fresh && v.wholeAsOf >= ag.listsSince && !v.inquiry.Open() && v.query == (wire.KeysQuery{Run: w.Run, After: w.Through}) {
 		v.asked = ag.node.Now()
 		ag.compareSums(v, &w)
 		ag.renewSeals(v, w.SealsDate)

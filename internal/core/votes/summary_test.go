@@ -1,0 +1,37 @@
+package votes
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+func TestSummaries_ALateVoteInASlotThatHadAgreedIsPolledFor(t *testing.T) {
+	t.Parallel()
+	const every = 2800 * time.Millisecond
+	w := newWorld(t, 2, 0)
+	n, trusted := w.nodes[0], w.nodes[1]
+	w.part(w.nodes[:1]) // so that only the summaries pass
+	standsIn := func() (stands bool) {
+		var votes []byte
+		trusted.do(func() { votes = trusted.SummarizeVotes() })
+		n.do(func() {
+			n.OnVoteSummary(n.view[trusted], votes)
+			stands = n.recovery.summarized(n.view[trusted], n.recovery.trustedPolls.Of(n.view[trusted]))
+		})
+		return stands
+	}
+	for range recountFor/every + 2 {
+		standsIn()
+		w.run(every)
+	}
+	late := trusted.sign(w.ballot(128), trusted.wall().Add(-time.Second))
+	if !standsIn() {
+		t.Fatal("equal summaries stand in for no poll")
+	}
+	trusted.hear(n, &wire.VoteBatch{Votes: []*wire.Vote{late}})
+	if w.run(every); standsIn() {
+		t.Error("the summary with the vote stands in for a poll")
+	}
+}

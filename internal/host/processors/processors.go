@@ -12,6 +12,9 @@ var most atomic.Int64
 // Limit sets the most processors that the process runs on. With 0 the other functions do nothing.
 func Limit(n int) { most.Store(int64(n)) }
 
+// Limited reports whether there is a limit, and so whether the process is nothing but a node.
+func Limited() bool { return most.Load() > 0 }
+
 // TakeAll has the process run on as many as the limit allows.
 func TakeAll() { runtime.GOMAXPROCS(int(most.Load())) }
 

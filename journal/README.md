@@ -138,6 +138,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [shared-processors](shared-processors.md) | what bounds `larkspur` at ten nodes a core; a longer tick under lag, huge pages, and what failed |
 | [wake-ups](wake-ups.md) | where blocks outlast the pause, votes keep their low priority |
 | [storm-cpu](storm-cpu.md) | why a node took a tenth more CPU than in the release, and what 5,000 voters cost |
+| [storm-host](storm-host.md) | the host's part of a storm: patient turns, collections beside a thread of low priority, the lab's readers, and a node's start |
 | [storm-push-time](storm-push-time.md) | a node measures how long the push takes, since only some nodes are starved |
 | [storm-roofline](storm-roofline.md) | what a vote costs without AVX-512, products of doubles, and larger batches |
 | [votes-backlog](votes-backlog.md) | votes that wait for the processor are delivered late, and counted in time |
@@ -370,6 +371,8 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `throttled-pings-and-roll-call` | `35a5fa8c` | [restart-of-a-machine](restart-of-a-machine.md) |
 | `starved-one-processor`, `whole-vote-writes` | `34439722` | [storm-cpu](storm-cpu.md) |
 | `five-thousand-voters` | `1ef3742d` | [storm-cpu](storm-cpu.md) |
+| `five-thousand-voters-2` | `ae93e188` | [storm-host](storm-host.md) |
+| `always-patient`, `shaper-reads-ahead` | `c4ee86f6` | [storm-host](storm-host.md) |
 | `not-full-for-a-returning-peer`, `quick-return-from-backoff` | `b2fc54a8` | [backoff-after-a-heal](bugs/backoff-after-a-heal.md) |
 | `wait-for-2048`, `whole-ticks-under-lag`, `no-verdict-after-a-block` | `ff47fb73` | [storm-roofline](storm-roofline.md) |
 | `votes-storm-switches` | `015056af` | [votes-storm](votes-storm.md) |

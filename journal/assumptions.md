@@ -229,7 +229,7 @@ Peers keep a vote for 20 s, since 5,000 a second of 1 KB are 5.6 MB a second. A 
 | A fall to a hundredth, `AFallToAHundredthLosesNoVote` | 180 ms of the old uplink, which were accepted before the fall could be seen | That is 18 s of the new one, before any control traffic or second try. |
 | A start with no CPU, `ANodeThatRestartsWithHardlyAnyCPULosesNoVotes` | a poll, a want and their answers | One turn in 10 s, so the votes are 30 s old. |
 
-That shows that some loss cannot be avoided while such a load lasts. It does not show that ours is the least: the first test loses 4,438 where 1,008 must go, and the third 1,423 of 2,000. The bursts of the second and third are short enough that a perfect protocol might just carry them.
+That shows that some loss cannot be avoided while such a load lasts. It does not show that ours is the least: the first test loses 4,438 where 1,008 must go, and the third 1,423 of 2,000. The first is [traced since](storm-roofline.md#a-node-that-verifies-only-a-part). The bursts of the second and third are short enough that a perfect protocol might just carry them.
 
 The tests of the first, third and fifth rows fail in another way if readers are told of too few. For the others, `TestAQuietVoterThatIsCutOffCountsItsVotesAndRefusesMore` holds that votes which never left a running voter are told at other nodes.
 

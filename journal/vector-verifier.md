@@ -110,7 +110,7 @@ which fill the other two pipes for the same 58 ns. Only a perfect schedule would
 We first thought that one source could not give both: AVX2 multiplies 32 bits, in four lanes and 16 registers. Three things made it possible.
 Memory keeps its layout, and a product cuts each limb in two and joins the result again. Each function runs twice, for four lanes each time.
 And the generator has its own register allocator, since avo's cannot spill. That also took the spills out of the formulas, at no cost to IFMA.
-What is left for AVX2 alone is 145 lines. It hashes with `crypto/sha512`, at 0.55 µs a vote.
+What is left for AVX2 alone is 145 lines. It hashes with `crypto/sha512`, at 0.55 µs a vote. Both the products and the hash were [later replaced](storm-roofline.md#products-of-doubles).
 
 It is twice as fast as the library on large batches, as estimated. It was timed only on Zen 5 with AVX-512 switched off, so the crossover at 12 may differ elsewhere.
 

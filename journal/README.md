@@ -64,6 +64,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [speed-at-scale](speed-at-scale.md) | the machines' floor, and where the time goes after faults and in the storm |
 | [busy-starts](busy-starts.md) | why starts collapsed on full machines: addresses, stale Hellos and long turns |
 | [lagging-trusted-nodes](lagging-trusted-nodes.md) | why trusted nodes confirmed nothing after all nodes restarted, and what they and their callers now leave out |
+| [trusted-crowds](trusted-crowds.md) | 10,000 callers at a trusted node that is short of CPU, and who goes first |
 | [trusted-summaries](trusted-summaries.md) | what a trusted node pays for 4,000 idle callers, and the summaries that replace their polls |
 | [every-version](every-version.md) | why a key no longer chooses among the versions of a number |
 | [pending-predecessors](pending-predecessors.md) | why a replica at a checkpoint fetches unconfirmed blocks below it |

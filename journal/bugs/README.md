@@ -439,6 +439,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A sealed end that no peer had hid the history](sealed-end-without-a-header.md)
 - [Blocks that waited for a full disk were saved after the seal](full-disk-saves-past-a-seal.md)
 - [A key with the same first eight bytes sealed another](namesake-seals-a-key.md)
+- [Summaries hid late votes, and kept an old seal](summaries-hide-what-polls-showed.md)
 - [A thief could relabel a rejected block after the seal](thief-relabels-a-rejected-block.md)
 - [A withdrawn seal opened a key that was no producer](withdrawn-seal-opens-a-key.md)
 - [A node that missed a key's return kept its seal](missed-return-keeps-a-seal.md)

@@ -44,6 +44,12 @@ The code is in `alternatives/pause-all-timers.patch` and `pause-seeks-and-polls.
 Only under lag. On the first seed the median returning node had its missed blocks after 4.2 s in place of 3.6, and was ready after 5.9 s in place of 4.9. The last had its blocks after 7.3 s in place of 5.6.
 A dead contact is found up to 1.8 s later. Most neighbours can make a node pause by claiming a lag, for two thirds of the time at most.
 
+## A node with few turns
+
+Pulls may run 4 ms ahead of their pace. A node that gets a turn every 200 ms then asks for a fiftieth of its link. It may now run ahead by half of its lag.
+Simulated with 500 nodes, of which two slow machines restart, the median returning node had its blocks after 5.1 and 4.0 s, from 6.6 and 6.0. The untouched nodes' worst p95 was 1.55 and 1.31 s, from 1.56 and 1.40.
+The downlinks' queues dropped 0 and 263 datagrams, from none. In that scenario the pause itself gained little: 1.70 s without it, on the first seed.
+
 ## Tests
 
-`TestUpkeepPausesDuringABlockAndWhenTheNextIsDue` and its neighbours, `TestMissedBlocksWaitForTheLiveOneWhereProcessorsAreShort`, `TestANodeThatLagsSendsNoPingsWhileABlockIsDue`, `TestVotesFromBeforeTheStartWaitForALiveBlockWhereProcessorsAreShort`.
+`TestUpkeepPausesDuringABlockAndWhenTheNextIsDue` and its neighbours, `TestMissedBlocksWaitForTheLiveOneWhereProcessorsAreShort`, `TestANodeThatLagsAsksInOneTurnForTheTimeUntilItsNext`, `TestANodeThatLagsSendsNoPingsWhileABlockIsDue`, `TestVotesFromBeforeTheStartWaitForALiveBlockWhereProcessorsAreShort`.

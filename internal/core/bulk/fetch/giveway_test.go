@@ -41,3 +41,21 @@ func TestTheLiveBlockIsPulledWhileUpkeepPauses(t *testing.T) {
 	r.nodes[0].want(b, 0, r.nodes[1])
 	r.nodes[0].await(300*time.Millisecond, 1)
 }
+
+func TestANodeThatLagsAsksInOneTurnForTheTimeUntilItsNext(t *testing.T) {
+	asked := func(stall time.Duration) int {
+		r := newRig(t, 20)
+		for range 3 {
+			r.env.After(0, func() {})
+			r.Stall(stall)
+			r.run(time.Millisecond)
+		}
+		n, _ := behind(r, 1, 1_500_000)
+		pulls := n.pullTimes()
+		r.run(2 * time.Millisecond)
+		return len(*pulls)
+	}
+	if prompt, lagging := asked(0), asked(200*time.Millisecond); prompt == 0 || lagging < 3*prompt {
+		t.Errorf("a prompt node sent %d Pulls, and one that lags %d", prompt, lagging)
+	}
+}

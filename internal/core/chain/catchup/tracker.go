@@ -33,7 +33,7 @@ type Tracker struct {
 	// trails is what Trails reports, as of the last review.
 	trails bool
 	spared sparing // by the last start
-	// overdue is nil once the node has been ready since that start.
+	// overdue is nil once the node has been ready since that start, and since it was last behind for want of CPU.
 	overdue *overdueWait
 	// forceSucceeded is set from a ForceReady until it succeeds or is withdrawn.
 	forceSucceeded func()

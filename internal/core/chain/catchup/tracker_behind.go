@@ -228,6 +228,9 @@ func (tr *Tracker) reviewLapse() {
 	}
 	if next, _ := tr.phase().Next(event); next != log.Ready {
 		tr.noteUnready(reasonFor(next))
+		if tr.overdue == nil && next == log.Behind && tr.node.NeighbourLag.Starved() {
+			tr.overdue = new(overdueWait)
+		}
 	} else if tr.lapsed() {
 		tr.overdue = nil
 		tr.node.Env.Log.Info("the node is ready again")

@@ -11,9 +11,9 @@ import (
 )
 
 // An initial sync waits for the blocks that were named until some moment. If those take long, later ones are overdue by the time
-// they have come. A running node is excused that for one of several producers. A node that has yet to be ready is not.
+// they have come. A running node is excused that for one of several producers. A node that has yet to be ready is not, nor one that has starved.
 
-// overdueWait is a node's wait, before it is first ready after an initial sync, for blocks that most peers have long held.
+// overdueWait is a node's wait, before it is first ready after an initial sync or after starving, for blocks that most peers have long held.
 type overdueWait struct {
 	holding  bool     // it kept the node unready at the last review
 	watchdog Watchdog // of those blocks

@@ -156,6 +156,7 @@ func (tr *Tracker) hasSeveralPeers() bool {
 
 // Review ends the initial sync if it can, or else looks for a lapse.
 func (tr *Tracker) Review() {
+	tr.sync.NoteReview()
 	if tr.sync.Starting() {
 		tr.reviewStart()
 	} else {

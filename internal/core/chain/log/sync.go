@@ -8,13 +8,14 @@ import (
 
 // Sync is the node's Phase, and the times of its present initial sync. Every part reads it, and only catchup.Tracker changes it.
 type Sync struct {
-	env     *env.Env
-	phase   Phase
-	reached [Ready]env.Time // when the present or last start came to each of its phases, or Never
-	id      uint32
-	suspend int // the number of the last that was noticed
-	located bool
-	watcher func() // or nil
+	env      *env.Env
+	phase    Phase
+	reached  [Ready]env.Time // when the present or last start came to each of its phases, or Never
+	id       uint32
+	suspend  int // the number of the last that was noticed
+	located  bool
+	reviewed env.Time // when the node last looked whether it is behind
+	watcher  func()   // or nil
 }
 
 // Watch has a function called after each event that makes the node ready, or ends that.
@@ -63,7 +64,16 @@ func (s *Sync) Starting() bool { return s.phase.Starting() }
 func (s *Sync) Informed() bool { return s.phase >= Fetching }
 
 // Ready reports whether the node has checked its heads with its peers and caught up.
-func (s *Sync) Ready() bool { return s.phase == Ready && !s.Asleep() }
+func (s *Sync) Ready() bool {
+	return s.phase == Ready && !s.Asleep() && s.env.Now()-s.reviewed < staleReview
+}
+
+// staleReview is the age at which a review no longer shows that the node is ready. One turn of a starved node can take longer, and
+// the calls that have waited for it come before the next review. A tick and a pause that is no suspend take less.
+const staleReview = env.MinSuspend + 2*TickEvery
+
+// NoteReview notes that the node looks whether it is behind.
+func (s *Sync) NoteReview() { s.reviewed = s.env.Now() }
 
 // Asleep reports whether the node has stood still, and has not begun an initial sync for that yet.
 func (s *Sync) Asleep() bool { return s.env.LastSuspend().Number != s.suspend }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 func TestStart_TheWaitForASilentPeerPassesBesideTheFetch(t *testing.T) {
@@ -48,5 +49,22 @@ func TestStart_APeerThatIsCalledLateHasItsWholeWait(t *testing.T) {
 		if took := w.clock.Now() - began; (took - want).Abs() > time.Second/2 {
 			t.Errorf("it was ready after %v, want %v", took, want)
 		}
+	}
+}
+
+func TestStart_AllNodesWaitForASilentOneOnlyOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	w.nodes[5].alter = func(wire.Message) wire.Message { return nil }
+	for _, n := range w.nodes[:5] {
+		n.kill()
+	}
+	for _, n := range w.nodes[:5] {
+		n.restart(nil)
+	}
+	began := w.clock.Now()
+	w.ready(w.nodes[:5]...)
+	if took := w.clock.Now() - began; took < log.AnswerWait || took > log.AnswerWait+time.Second/2 {
+		t.Errorf("they were ready after %v", took)
 	}
 }

@@ -36,11 +36,11 @@ func (tr *Tracker) waitFromNow(inQuorum func(*peers.Row) bool) {
 func (tr *Tracker) reviewWait() (quorumFormed bool) {
 	s, now := tr.start, tr.node.Now()
 	switch {
-	case tr.phase() != log.Fetching:
-		if tr.phase() == log.Waiting && !tr.sync.WaitOver(now) {
+	case tr.phase() >= log.Waiting:
+		if !tr.sync.WaitOver(now) {
 			tr.sync.WaitFrom(tr.waitsFrom())
 		}
-	case tr.quorum(tr.counts):
+	case tr.phase() == log.Fetching && tr.quorum(tr.counts):
 		tr.formQuorum()
 		return true
 	case !tr.quorum(complete):

@@ -112,6 +112,9 @@ func (r *crawl) addresses() []netip.AddrPort {
 	return slices.SortedFunc(maps.Keys(r.known), netip.AddrPort.Compare)
 }
 
+// putsOff reports whether some dials wait for the node's pace.
+func (r *crawl) putsOff() bool { return r.pacedAt != env.Never }
+
 // lastCall returns the latest time at which a node that is still absent was first dialed. It is Never if one has yet to be.
 func (r *crawl) lastCall() (last env.Time) {
 	for _, a := range r.absent {
@@ -177,7 +180,7 @@ func (r *crawl) dial() {
 			r.dialing++
 		}
 	}
-	if r.pacedAt == now {
+	if r.putsOff() {
 		r.timer.Within(r.transport.upkeepTime(upkeepBurst / 4))
 	} else if len(r.absent) > 0 {
 		r.timer.Within(crawlRecheck)

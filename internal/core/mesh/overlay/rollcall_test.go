@@ -88,3 +88,23 @@ func TestACrawlTakesABootstrapAddressThatComesLate(t *testing.T) {
 		t.Error("the new address is not waited for")
 	}
 }
+
+func TestCrawl_ARestartAsksForNoAddressesBeforeItHasCalledItsOwn(t *testing.T) {
+	n := settledNet(t, 8)
+	var remembered []netip.AddrPort
+	for _, other := range n.nodes {
+		remembered = append(remembered, other.addr)
+	}
+	for range 250 {
+		remembered = append(remembered, n.add(false).addr)
+	}
+	node := n.add(false).start(remembered...)
+	node.Crawl(nil)
+	node.flush()
+	if n.run(250 * time.Millisecond); len(node.roster.items) == 0 || node.neighbours.lookup != nil || node.join.located {
+		t.Errorf("it has %d sessions, or has looked for more", len(node.roster.items))
+	}
+	if n.run(5 * time.Second); !node.Joined() {
+		t.Error("it has not joined")
+	}
+}

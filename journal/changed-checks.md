@@ -19,6 +19,8 @@ This page has the rest.
 
 ## Changed with the rule
 
+- With [cheaper meetings](cheap-meetings.md), and not yet read by a second model: a test's `alter` sees each message of a bundle. `skippingWorld` keeps the old blocks from the nodes with a checkpoint, which could fetch them by chance.
+  `TestMeasuredSpeedsSlowTheInboundQueuesOfSomeMachines` times a packet on each link, since its p99 rested on one machine's luck. `TestANodeThatLagsCallsTheCrawlSlowlyAndSaysSo` checks the pace in place of the window.
 - With `confirmations = 0`, the audit and the lab take one ready peer for a quorum, as the product does.
 - Under a seal that names no end, a joiner must now lack the true blocks, say so, and get them once an end is named. The case "an end, then a bare seal" was dropped with that change. It hid a bug, and is back in `TestSealsWrongEndCanBeReplaced`.
 - In the delivery schedules, a header without a body no longer makes a gap false, where the reader's node needs the body.

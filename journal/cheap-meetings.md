@@ -36,3 +36,41 @@ A returning node sent and got 4,280 packets in its first 12 s, of which about 80
 | 1 | 10.0 | 5 | 1.88, 2.32 |
 | all four | 8.0 | 1 | 1.70, 1.62 |
 | all four, at half the pace | 8.1 | 0 | 1.94, 1.71 |
+
+The gains of 2, 3 and 4 were not measured apart. All rows are one seed.
+
+Real, 50 nodes on five cores without AVX-512, of which ten restart and one stays dead. Both builds ran at once, on three seeds. The median was ready after 5.7, 5.6 and 5.6 s, and the last after 6.0, 5.9 and 5.9.
+With `dfdd41a6` that was 6.5, 6.9 and 6.6 s, and 7.4, 8.6 and 7.2. A real network of 12 nodes that upgraded from `dfdd41a6` under kills and partitions kept its promises.
+
+## When all nodes restart
+
+2,000 real nodes were still ready only after 10 s, and had each asked 130 to 780 peers. There were two more causes.
+
+- No peer is ready then, so the phase of sampling lasts up to 5 s, and the wait came after it. Now the wait begins with the quorum.
+- A node looked up its own ID at its first answer, when neither end knew its depth. It then dialed all that was named. Now it first calls the nodes that it remembers.
+
+With 700 nodes, five of them trusted, at `--slowdown 1.2`, both together took the median from 8.7 to 6.2 s, and the handshakes from 302 to 264 a node.
+
+## Not done
+
+- **Asking fewer peers.** The promise is that no holder whose address the node had goes unasked. Most of those are its table too.
+- **Cheaper key exchanges.** A handshake is 45% exchanges, 28% one signature and 15% a new key, all in assembly. Remembering certificates across a restart would save the signature at one end, or 2% of a start.
+- **The second Ping.** A node tells about 70 peers that it has finished joining, and each answers. News without an answer needs a new message.
+- **Fewer Pings to the dead, and after a heal.** They are how a node finds the heal, and the census of heads that follows is how it knows that it is behind.
+
+## What stands in the way
+
+A start still takes about 2,200 packets where 850 would do, and on the slower of the two machines that is 12 s of what its blocks leave. Any silent address costs 5 s.
+`TestALoadThatBeginsOnSharedLinksDrawsNoCopies` is close to its limit of 2 copies: four other seeds gave 1.77 to 1.94 before, and 1.68 to 2.02 after. Its own gave 2.09 with one build of this change.
+
+## The overlay's bounded tables
+
+We read each for what falls out at 10,000 nodes or after a day, and found no second case like the node's own address. Nothing here was run for a day.
+
+| table | what falls out | effect |
+| --- | --- | --- |
+| 128 lost peers | The oldest, after about six hours of churn, or when a fast relay loses a third of its 600 peers. | Their other peers call them, and they call too. |
+| 128 remembered addresses | The youngest contacts. Lost ones fill what is left. | After some churn every start has a silent address, and takes 5 s. |
+| 4,096 addresses of a crawl | Later ones. | The start waits its whole 5 s. |
+| 128 departed peers, 512 avoided ones | The oldest, and new ones. | One other witness is enough, and a bad peer earns its score again. |
+| 32,768 bits of recent addresses | Nothing, but a trusted node's 10,000 callers set up to half. | It takes more strangers for known, which only withholds a proof of reach. |

@@ -154,7 +154,7 @@ The census only vetoes, and only if it covers the whole network, with most of th
 | Four restarts on the small side: 50 of 101 on three seeds, 59 of 120, 98 of 200, 147 of 300 | not run | 1 of 24 ready |
 
 The first form had the same one wrong start in 72, on 18 runs. That node had 31 of the 42 nodes that it remembered, so it drew no sample. Making it draw one whenever eight peers are in a minority did not stop it, and was left out. We suppose that it had no chosen peer in some neighbourhood.
-It is `TestMinority_TwoThirdsOfASmallMemoryAreNoQuorum`, a known bug. So is a network with more neighbourhoods than a start has peers in.
+`TestMinority_TwoThirdsOfASmallMemoryAreNoQuorum` makes such a side on purpose, and is a known bug. So is a network with more neighbourhoods than a start has peers in.
 On the large side, 2 of 4 restarts at 200 nodes, all 4 at 300, and all 4 on one seed of 101 waited for the heal. In the last, which was traced, the peers' yes and no held them, as before, and the census did not. Letting it overrule those was not tried.
 
 **Cost:** three more bytes in a Heads, only after a loss. `dfdd41a6` skips them and sends none, so the census needs most nodes upgraded.

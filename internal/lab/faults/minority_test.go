@@ -1,6 +1,7 @@
 package faults_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -70,25 +71,20 @@ func TestNoNodeBecomesReadyAmongTheFirst50Of101(t *testing.T) {
 	readyOnlyAfter(t, p, side[0], heal)
 }
 
-// One of these nodes remembers 42 others, of which 31 are on its side.
+// The side is the nodes nearest to the one that restarts, which chance gives it now and then.
 func TestMinority_TwoThirdsOfASmallMemoryAreNoQuorum(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "the partition ended at")
-	const cut, heal = 2 * time.Second, 45 * time.Second
-	s := reference(101, heal+5*time.Second)
-	s.Seed = 104
-	p := quiet(s)
-	side := bystanders(p)[:50]
-	p.Faults = []plan.Fault{{Kind: scenario.Partition, At: cut, For: heal - cut, Nodes: side}}
-	for i, node := range side[:4] {
-		p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: time.Duration(22+4*i) * time.Second, For: time.Second / 10, Nodes: []int{node}})
+	const cut, heal = 2 * time.Second, 35 * time.Second
+	p := quietPlan(101, heal+time.Second)
+	side := bystanders(p)
+	own := p.Nodes[side[0]].Key.ID().Top()
+	slices.SortFunc(side, func(a, b int) int { return cmp.Compare(p.Nodes[a].Key.ID().Top()^own, p.Nodes[b].Key.ID().Top()^own) })
+	p.Faults = []plan.Fault{
+		{Kind: scenario.Partition, At: cut, For: heal - cut, Nodes: side[:50]},
+		{Kind: scenario.Kill, At: 25 * time.Second, For: time.Second / 10, Nodes: side[:1]},
 	}
-	for _, n := range run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}).Record.Nodes {
-		early := func(r record.Readiness) bool { return r.Ready && r.At > 0 && r.At < heal }
-		if slices.Contains(side[:4], n.Index) && slices.ContainsFunc(n.Readiness, early) {
-			t.Errorf("the partition ended at %v, and its readiness was %v", heal, n.Readiness)
-		}
-	}
+	readyOnlyAfter(t, p, side[0], heal)
 }
 
 // Some of these nodes have most of the peers that they remember on their side.
@@ -183,10 +179,7 @@ func restartsByItself(t *testing.T, p *plan.Plan, dead []int, after time.Duratio
 
 // quietPlan has reachable nodes with little to send.
 func quietPlan(nodes int, duration time.Duration) *plan.Plan {
-	return quiet(reference(nodes, duration))
-}
-
-func quiet(s *scenario.Scenario) *plan.Plan {
+	s := reference(nodes, duration)
 	s.Blocks.Producers, s.Blocks.Size = 1, scenario.Sizes{Min: 1000, Max: 1000}
 	p := must(plan.New(s))
 	for i := range p.Nodes {

@@ -395,6 +395,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A start ended ready as its only producer was unlisted](start-ends-as-its-producer-is-unlisted.md)
 - [Start ignored its context before the genesis time](start-ignores-its-context.md)
 - [A starved node said that it was ready while it was behind](starved-node-says-ready.md)
+- [A start's own fetch used up its wait for a holder](fetch-uses-up-the-wait.md)
 - [A start did not wait for a node whose address it lacked](start-skips-unlocated-nodes.md)
 - [A start spared a backlog that the node had itself confirmed](start-spares-what-it-confirmed-itself.md)
 - [A start gave 5 s to a push that brought nothing, from a holder that served nothing](start-waits-for-an-empty-push.md)

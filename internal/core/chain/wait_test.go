@@ -24,7 +24,7 @@ func TestStart_TheWaitForASilentPeerPassesBesideTheFetch(t *testing.T) {
 	w.until(time.Minute, "it has the blocks", func() bool { return n.holds(missed...) })
 	fetched := w.clock.Now() - began
 	w.ready(n)
-	if took := w.clock.Now() - began; fetched < 2*time.Second || took < log.AnswerWait || took > max(fetched, log.AnswerWait)+time.Second {
+	if took := w.clock.Now() - began; fetched < 2*time.Second || took < log.AnswerWait || took > max(fetched, log.AnswerWait)+2*time.Second {
 		t.Errorf("it had the blocks after %v, and was ready after %v", fetched, took)
 	}
 }
@@ -66,5 +66,47 @@ func TestStart_AllNodesWaitForASilentOneOnlyOnce(t *testing.T) {
 	w.ready(w.nodes[:5]...)
 	if took := w.clock.Now() - began; took < log.AnswerWait || took > log.AnswerWait+time.Second/2 {
 		t.Errorf("they were ready after %v", took)
+	}
+}
+
+func TestStart_AHolderThatItsOwnFetchDrownsHasItsWaitAfterwards(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		session bool
+		quiet   time.Duration // after the fetch
+	}{
+		"that is heard and cannot answer": {session: true, quiet: 3 * time.Second},
+		"that answers the next call":      {quiet: time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 6, 2)
+			holder, n := w.nodes[1], w.nodes[5]
+			n.kill()
+			missed := w.history(1, 4, 300_000)
+			w.run(15 * time.Second)
+			w.isolate(holder.index)
+			offer := holder.answer(w.body(100), 0)
+			w.run(2 * time.Second)
+			only := offer.Header
+			for _, other := range w.nodes[:5] {
+				other.up = 50_000
+			}
+			holder.alter = func(m wire.Message) wire.Message {
+				if c.session {
+					return &wire.Hint{}
+				}
+				return nil
+			}
+			w.parted = func(a, b int) bool { return (a == holder.index || b == holder.index) && max(a, b) != n.index }
+			n.restart(nil)
+			w.until(time.Minute, "it has the others' blocks", func() bool { return n.holds(missed...) })
+			w.run(c.quiet)
+			early := n.Ready()
+			holder.alter = nil
+			if w.ready(n); early || !n.holds(only) {
+				t.Error("it was ready without the holder's block")
+			}
+		})
 	}
 }

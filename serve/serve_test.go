@@ -97,3 +97,19 @@ func TestASecondServerCanLeaveTheTopicsOfTheFirst(t *testing.T) {
 		must(t, errors.Join(err, server.Close()))
 	}
 }
+
+func TestASecondCloseOfAnOldServerKeepsALaterOnesTopics(t *testing.T) {
+	m, ctx := nodetest.Running(t, 1)[0], nodetest.Context(t)
+	var first *serve.Server
+	for _, call := range []func(*client.Client, context.Context, string) error{(*client.Client).Subscribe, (*client.Client).Subscribe, (*client.Client).Leave} {
+		server, err := serve.Start(m.Node, serve.Config{})
+		must(t, err)
+		if first == nil {
+			first = server
+		}
+		api := client.Unix(m.Config.DataDir)
+		err = call(api, ctx, "txs")
+		api.Close()
+		must(t, errors.Join(err, server.Close(), first.Close()))
+	}
+}

@@ -29,6 +29,8 @@ type Set struct {
 	judges Judges
 	given  []string
 
+	releasing sync.Once
+
 	mu      sync.Mutex
 	saved   map[string]bool
 	doubted bool // the file may differ from that
@@ -52,7 +54,10 @@ func Open(node *larkcast.Node, given []string, judges Judges) (*Set, error) {
 }
 
 // Release ends the use of a Set. The node goes on reading its topics, until the node is closed or the next Set takes them over.
-func (s *Set) Release() { topics.Handover(s.node).Store(new(s.Close)) }
+// A second call does nothing, since a later Set may have been released by then.
+func (s *Set) Release() {
+	s.releasing.Do(func() { topics.Handover(s.node).Store(new(s.Close)) })
+}
 
 func (s *Set) restore() error {
 	for _, name := range s.given {

@@ -197,3 +197,32 @@ func TestLostDisk_OneAnswerProvesTheTop(t *testing.T) {
 		}
 	}
 }
+
+func TestFailover_AStandbyThatHasSignedOwesNoSurvey(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10, 1)
+	primary, standby := w.nodes[0], w.nodes[9]
+	w.trust(w.nodes[1:6]...)
+	w.spread(primary.publish(100))
+	primary.kill()
+	standby.signers = []signer.Signer{signer.Of(primary.private)}
+	standby.restart(nil)
+	w.ready(standby)
+	signs := func() bool {
+		p := standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)})
+		return w.clock.RunUntil(10*time.Second, func() bool { return p.Header != nil })
+	}
+	if !signs() {
+		t.Fatal("the standby does not take over")
+	}
+	w.run(time.Second)
+	standby.pause(true)
+	w.nodes[4].kill()
+	w.nodes[5].kill()
+	w.run(time.Minute)
+	standby.pause(false)
+	w.run(time.Second)
+	if w.ready(standby); !signs() {
+		t.Errorf("after its pause the standby does not sign: %v", standby.Status().Held)
+	}
+}

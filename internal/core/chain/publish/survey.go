@@ -19,6 +19,8 @@ import (
 type survey struct {
 	// owed says that the key's latest header was not signed on this disk, and that the operator has not waived the survey.
 	owed bool
+	// passed says that a round has had enough answers since that header was shown. The key's next block here then ends the debt.
+	passed bool
 	// admitsUntil is how long the last round that had enough answers lets the key sign, or zero.
 	admitsUntil env.Time
 	// inquiry is the present round. Each begins without answers, so that no answer is older than AnswerWait.
@@ -54,7 +56,7 @@ func (ks *Keys) surveyed(p *publisher) bool {
 	s, l := &p.survey, ks.logs.Of(p.Key)
 	switch {
 	case !s.owed:
-	case s.admitsUntil != 0 && !ks.signedElsewhere(p.Key):
+	case s.passed && !ks.signedElsewhere(p.Key):
 		s.end()
 	case ks.node.Now() < s.admitsUntil:
 		return true
@@ -62,7 +64,7 @@ func (ks *Keys) surveyed(p *publisher) bool {
 		return false
 	case log.Count(s.tops, func(top uint64) bool { return top <= l.Top }) >= ks.surveyNeeds():
 		s.suspend()
-		s.admitsUntil = ks.node.Now() + log.AnswerWait
+		s.passed, s.admitsUntil = true, ks.node.Now()+log.AnswerWait
 		ks.resume.Within(0)
 		return true
 	case s.inquiry == nil:
@@ -126,7 +128,7 @@ func (ks *Keys) reviewSurvey(p *publisher, l *log.Log) (asking bool) {
 // suspend stops asking, and forgets the answers so far.
 func (s *survey) suspend() {
 	s.inquiry.Cancel()
-	*s = survey{owed: s.owed}
+	*s = survey{owed: s.owed, passed: s.passed}
 }
 
 // Surveys reports whether a key signs here, and the listed nodes are being asked for later blocks of it.

@@ -46,7 +46,6 @@ var chanceFailures = map[string][]check.Rule{
 	// All nodes have lost UDP, and the last relay has just gone over to TCP. The producer sends each node a copy.
 	"9754u": {check.RelayMean},
 	// Lost blocks are signed again beyond a partition. When it heals, the first is saved a moment before the others, and looks like a fork.
-	"9115x": {check.FalseConflict, check.Repeated},
 }
 
 func TestSchedulesThatAreStillOpen(t *testing.T) {

@@ -180,12 +180,14 @@ func wantNoRepeatsAboveHoles(t *testing.T, first, last uint64) {
 
 // Block 12 was signed again beyond a partition, and is saved a moment before the blocks that show it to be the reader's own.
 func TestResigned_BlockThatArrivesLateIsNoFork(t *testing.T) {
-	knownbug.Expect(t, "blocks came again")
 	var now time.Duration
 	items := signed(22)
 	s, r := storeWith(t, items[:11]...), readerOf(t, items)
 	f := stream.Follow(s, r.place())
-	f.ShareWaits(stream.NewWaits(func() time.Duration { return now }, func() bool { return true }))
+	fetches := func(producer ident.Key, blocks store.Range, _ time.Duration) bool {
+		return s.Head(producer) < blocks.Last
+	}
+	f.ShareWaits(stream.NewWaits(func() time.Duration { return now }, func() bool { return true }).AwaitFetches(fetches))
 	r.drain(f)
 	now = 3 * stream.Patience
 	for _, item := range items[11:] {
@@ -194,4 +196,22 @@ func TestResigned_BlockThatArrivesLateIsNoFork(t *testing.T) {
 		r.drain(f)
 	}
 	r.want(items, 0)
+}
+
+func TestResigned_AForkIsToldOnceNoLaterBlockIsComing(t *testing.T) {
+	var now time.Duration
+	items, fetching := signed(22), true
+	s, r := storeWith(t, items[:11]...), readerOf(t, items)
+	f := stream.Follow(s, r.place())
+	fetches := func(ident.Key, store.Range, time.Duration) bool { return fetching }
+	f.ShareWaits(stream.NewWaits(func() time.Duration { return now }, func() bool { return true }).AwaitFetches(fetches))
+	r.drain(f)
+	now = 3 * stream.Patience
+	items[11].Age = 2 * stream.Patience
+	st.Save(t, s, now, items[11])
+	for _, fetching = range []bool{true, false} {
+		if _, told := f.Next(); told == fetching {
+			t.Errorf("while fetching is %v, an event is %v", fetching, told)
+		}
+	}
 }

@@ -29,6 +29,8 @@ const (
 type Waits struct {
 	now   func() time.Duration
 	ready func() bool
+	// fetches may be nil: see AwaitFetches.
+	fetches Fetches
 
 	mu  sync.Mutex
 	all map[ident.Key][]wait // oldest first
@@ -51,6 +53,16 @@ type latestWait struct {
 // NewWaits returns the Waits of a node, on the clock that its store is given. They are safe for concurrent use if its two functions are.
 func NewWaits(now func() time.Duration, ready func() bool) *Waits {
 	return &Waits{now: now, ready: ready, all: map[ident.Key][]wait{}, beyond: map[ident.Key]latestWait{}}
+}
+
+// Fetches reports whether a node is being served a block in a range of a producer's numbers that was published by a time.
+type Fetches func(producer ident.Key, blocks store.Range, by time.Duration) bool
+
+// AwaitFetches has streams take a block for a fork only once the node has saved the later ones that it is fetching. Those may
+// link it to the reader's position, as when lost blocks were signed again beyond a partition. It must precede the first use.
+func (w *Waits) AwaitFetches(fetches Fetches) *Waits {
+	w.fetches = fetches
+	return w
 }
 
 // open returns a producer's waits whose readers the node has not reached. One whose blocks are pruned still shows since
@@ -131,6 +143,7 @@ func (f *Follower) beginWait(l *lane) {
 		age, _ := f.store.Age(h, now)
 		l.deadline = min(l.deadline, max(since+Patience, now-age+f.store.Window()+f.store.Grace()/2))
 	}
+	l.limit = l.deadline
 	if held, _ := f.store.RangeFrom(l.Producer, last); !f.store.Ahead(store.Position{Producer: l.Producer, Seq: held.Last + 1}) {
 		return // below its latest header, a key may be signing lost blocks again with their own bytes
 	}
@@ -159,7 +172,7 @@ func (f *Follower) awaitLatest(l *lane) {
 		deadline := f.waits.beginBeyond(end.Position()) + f.store.Grace()/2
 		if !f.over(l, deadline) {
 			f.enlist(l)
-			l.deadline = deadline
+			l.deadline, l.limit = deadline, deadline
 			return
 		}
 		f.untold = append(f.untold, end)
@@ -180,10 +193,18 @@ func (f *Follower) over(l *lane, deadline time.Duration) bool {
 	return f.waits.now() >= deadline && (f.waits.ready() || f.store.NeedsRoom(l.Producer))
 }
 
+// awaitsFetches reports whether a lane's wait outlasts its deadline. Blocks that were published after that do not count,
+// so a fork that goes on cannot renew the wait.
+func (f *Follower) awaitsFetches(l *lane) bool {
+	_, last := l.Doubtful()
+	return f.waits.fetches != nil && f.waits.now() < l.limit && last < l.Seq && !f.store.NeedsRoom(l.Producer) &&
+		f.waits.fetches(l.Producer, store.Range{First: last + 1, Last: l.Seq}, l.deadline)
+}
+
 // endWaits has the lanes reviewed whose wait is over.
 func (f *Follower) endWaits() {
 	f.waiting = slices.DeleteFunc(f.waiting, func(l *lane) bool {
-		if l.deadline != 0 && f.over(l, l.deadline) {
+		if l.deadline != 0 && f.over(l, l.deadline) && !f.awaitsFetches(l) {
 			l.StopWaiting()
 			l.deadline, f.stale = 0, append(f.stale, l)
 		}

@@ -47,7 +47,7 @@ func (c *watchedClient) PrepareProposal(ctx context.Context, r *abci.RequestPrep
 
 func (c *watchedClient) FinalizeBlock(ctx context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	replayed := c.node.pool.mempool.Load() == nil // while CometBFT is being built
-	late := !replayed && c.node.clock.take(c.node.comet.BlockStore().LoadSeenCommit(r.Height))
+	late := !replayed && c.node.takeCommit(r.Height)
 	response, err := c.Client.FinalizeBlock(ctx, r)
 	if late {
 		c.node.keepDisplaced(r, response.GetTxResults())

@@ -45,9 +45,6 @@ func proposerOf(set *types.ValidatorSet) larkcast.Key {
 // advance tells the judges and Larkcast of the state that consensus has reached.
 func (n *Node) advance() error {
 	keys := n.chain.enter(n.consensus.GetState())
-	if err := n.heights.save(n.chain.timeline()); err != nil {
-		n.log.Error("Cannot save the time of a height", "err", err)
-	}
 	if len(keys) > 0 {
 		return n.lark.SetMembers(larkcast.Members{Producers: keys, Voters: keys})
 	}

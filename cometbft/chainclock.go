@@ -66,14 +66,30 @@ func (c *chainClock) take(commit *types.Commit) (late bool) {
 	return time.Since(c.last.signed) > statusPause
 }
 
+// takeCommit is take for the stored commit of a block that is about to be executed.
+func (n *Node) takeCommit(height int64) (late bool) {
+	late = n.clock.take(n.comet.BlockStore().LoadSeenCommit(height))
+	if err := n.heights.save(arrival{height, time.Now()}); err != nil {
+		n.log.Error("Cannot save the time of a commit", "err", err)
+	}
+	n.undated.noteCommit(height, n.chainHeight)
+	return late
+}
+
 // resume sets the clock by the commit that a start finds stored. The chain may have been idle since the node had that.
-func (c *chainClock) resume(commit *types.Commit, past timeline) {
+// Without a record of its arrival, the wall clock tells how long.
+func (c *chainClock) resume(commit *types.Commit, recorded arrival) {
 	c.take(commit)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if i := slices.IndexFunc(past, func(m milestone) bool { return c.last.commit != nil && m.height >= commit.Height }); i >= 0 {
-		c.last.came = clockStart.Add(past[i].clock)
+	if c.last.commit == nil {
+		return
 	}
+	came := c.last.signed
+	if recorded.height == commit.Height {
+		came = recorded.at
+	}
+	c.last.came = time.Now().Add(-max(0, time.Since(came)))
 }
 
 // now returns the validators' time, or zero before the first commit.

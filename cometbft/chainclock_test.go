@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
@@ -56,14 +57,26 @@ func TestCommitsDateAMissedBlockWhateverTheValidatorsClocksSay(t *testing.T) {
 	})
 }
 
-func TestAPeerThatCatchesUpAfterAStartDatesAMissedBlock(t *testing.T) {
-	knownbug.Expect(t, "is taken for a repeat")
+// The record is what an idle hour would have left.
+func TestAStartAfterAStepForwardMakesNoRecentBlockOld(t *testing.T) {
+	knownbug.Expect(t, "its posts can come again")
 	synctest.Test(t, func(t *testing.T) {
-		missed, resent := commitNow(1, 0), time.Now().Add(time.Second)
-		time.Sleep(time.Minute)
 		var c chainClock
-		if c.take(missed); !c.decidedBefore(1, resent, func(int64) *types.Commit { return missed }) {
-			t.Error("the resend is taken for a repeat")
+		c.resume(commitNow(1, 0), arrival{1, time.Now().Add(-time.Hour)})
+		if age := time.Until(c.now()); age >= topicMemory {
+			t.Errorf("the last block looks %v old, so its posts can come again", age)
 		}
 	})
+}
+
+func TestOnlyACommitThatIsNewDatesTheBlocks(t *testing.T) {
+	u := newUndated(config.DefaultMempoolConfig())
+	for _, step := range []struct{ height, chain int64 }{{1, 1}, {2, 4}, {3, 4}, {4, 4}, {5, 6}, {6, 6}} {
+		if u.noteCommit(step.height, func() int64 { return step.chain }); !u.awaitsDate() {
+			t.Fatalf("block %d, with the chain at %d, ends the wait", step.height, step.chain)
+		}
+	}
+	if u.noteCommit(7, func() int64 { return 7 }); u.awaitsDate() {
+		t.Error("a new block does not end the wait")
+	}
 }

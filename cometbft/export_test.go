@@ -54,15 +54,12 @@ func (n *Node) AgeStamps() {
 	}
 }
 
-// AgeHeights makes the saved times of heights earlier.
+// AgeHeights makes the saved time of the last commit earlier.
 func AgeHeights(t *testing.T, db dbm.DB, by time.Duration) {
 	h := heights{db: db}
-	past, err := h.load()
+	last, err := h.load()
 	nodetest.Must(t, err)
-	for i := range past {
-		past[i].clock -= by
-	}
-	nodetest.Must(t, h.save(past))
+	nodetest.Must(t, h.save(arrival{last.height, last.at.Add(-by)}))
 }
 
 // Stamp returns what precedes a transaction with that stamp.
@@ -105,11 +102,11 @@ const (
 	PositionsFile                             = positionsFile
 )
 
-// HeightOnRecord returns the highest height that a restart would find in the timeline.
+// HeightOnRecord returns the height whose commit's arrival a restart would find.
 func HeightOnRecord(t *testing.T, n *Node) int64 {
-	past, err := (&heights{db: n.heights.db}).load()
+	last, err := n.heights.load()
 	nodetest.Must(t, err)
-	return past.top()
+	return last.height
 }
 
 // ChainTime returns the validators' time, as a node has it.

@@ -100,8 +100,11 @@ func (n *Node) offerTx(p *streamPeer, tx types.Tx) (prefix []byte, _ offering) {
 
 // takeOffered gives the mempool a transaction in a peer's message, unless it is a repeat.
 func (ps *peers) takeOffered(p *streamPeer, tx types.Tx, message []byte) {
-	id := idOf(tx)
+	id, early := idOf(tx), ps.undated.awaitsDate()
 	s, fresh := ps.admitOffered(id, message)
+	if !fresh && early && !ps.undated.keep(id, keptOffer{p, tx, message[:min(len(message), maxStampSize)]}, ps.chainHeight()) {
+		s, fresh = ps.admitOffered(id, message)
+	}
 	if !fresh || ps.stamps.noteCopy(id, p) { // the reactor would hash a copy twice more, and print it
 		return
 	}

@@ -71,6 +71,7 @@ func (n *Node) connectPeers(limits *config.P2PConfig) error {
 		}
 	}
 	ps.channels, ps.owners = append(ps.channels, new(voteChannel)), append(ps.owners, nil)
+	n.spawn(ps.judgeUndated)
 	l, err := n.lark.Listen(peerService)
 	if err != nil {
 		return err

@@ -18,7 +18,6 @@ import (
 
 	"github.com/larkcast/larkcast/cometbft"
 	"github.com/larkcast/larkcast/cometbft/internal/testnet"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -137,7 +136,6 @@ func TestAPeerThatNeverKnewTheHeightTakesWhatLeftAfterItsFailure(t *testing.T) {
 
 // Records that are an hour older are what a clock that has stepped forward makes of them.
 func TestAPeerWhoseClockSteppedForwardWhileItWasDownRepeatsNothing(t *testing.T) {
-	knownbug.Expect(t, "the chain has [validator/nobody validator/nobody between")
 	offerAroundAFailure(t, func(n *testnet.Node) {
 		db, err := dbm.NewDB("larkcast_heights", dbm.BackendType(n.Comet.DBBackend), n.Comet.DBDir())
 		must(t, err)
@@ -236,5 +234,46 @@ func TestARestartOnAnIdleChainMakesNoOldBlockRecent(t *testing.T) {
 	must(t, db.Close())
 	if idle := time.Until(cometbft.ChainTime(e.run())); idle < 30*time.Minute {
 		t.Errorf("it takes the chain to have been idle for %v of an hour", idle)
+	}
+}
+
+// The first precommits came long before those that decided the block.
+func TestARestartAfterAHaltDoesNotRunTheClockAhead(t *testing.T) {
+	e, node, state := oneOfFour(t)
+	e.fallBehind(node, 1)
+	time.Sleep(time.Second)
+	e.decideFirst(node, state, typespb.PrecommitType)
+	nodetest.Until(t, "the first block is on record", func() bool { return cometbft.HeightOnRecord(t, node) > 0 })
+	must(t, node.Close())
+	if ahead := time.Until(cometbft.ChainTime(e.run())); ahead > 0 {
+		t.Errorf("it takes the validators' clocks to be %v ahead", ahead)
+	}
+}
+
+// With no commit since its start, the peer cannot yet tell which of the two copies left after the failure.
+func TestAPeerThatHasJustStartedDatesAMissedBlock(t *testing.T) {
+	const failing = "validator/nobody"
+	c := planChain(t, 2, testnet.Plan{Validators: 1})
+	c.start(0)
+	c.await(0, 1, nil)
+	cut, before := c.plain(1), time.Now()
+	c.submit(0, failing+"=1")
+	c.submit(0, failing+"-else=1")
+	nodetest.Until(t, "both are committed", func() bool { return len(c.committed(0)) == 2 })
+	time.Sleep(time.Second)
+	after := time.Now()
+	must(t, c.nodes.Stop())
+	must(t, os.RemoveAll(filepath.Join(c.nodes[0].Comet.DBDir(), "larkcast_heights.db")))
+	c.nodes[0].Comet.Consensus.TimeoutCommit = 2 * time.Second // so that the copies come before the next commit
+	time.Sleep(2 * time.Second)                                // it is away, so its last commit is old
+	c.start(0)
+	peer := c.gossiper(cut)
+	now := peer.readClock()
+	peer.send(cometbft.Stamp(0)+cometbft.Clock(now.value-now.answered.Sub(before)), failing+"-else=1")
+	peer.send(cometbft.Stamp(0)+cometbft.Clock(now.value-now.asked.Sub(after)), failing+"=1")
+	peer.send(cometbft.Stamp(0), "next=1")
+	nodetest.Until(t, "the resend is committed", func() bool { return len(c.committed(0)) > 3 })
+	if got := c.committed(0); !slices.Equal(slices.Sorted(slices.Values(got)), []string{"next", failing, failing, failing + "-else"}) {
+		t.Errorf("the chain has %v", got)
 	}
 }

@@ -5,7 +5,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Publishing, confirming and forks
 
-- [Partly open: the node of a first try answered its retry with `ambiguous`](first-try-is-not-noted.md)
+- [The node of a first try answered its retry with `ambiguous`](first-try-is-not-noted.md)
 - [An outside signer's key starved beside a busy key](outside-key-loses-its-turn.md)
 - [After a recovery from a checkpoint, a failover stopped the key](standby-stops-after-a-recovery.md)
 - [A full disk deleted the record of requests](full-disk-deletes-the-record-of-requests.md)
@@ -172,6 +172,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A standby replaced a confirmed block below a rejected one](standby-replaces-confirmed-below-last.md)
 - [A standby confirmed a block that every judge rejects](standby-skips-its-judge.md)
 - [A restarted standby signed a confirmed number on old answers](standby-uses-old-answers.md)
+- [A standby that had signed owed a survey after a pause](standby-owes-a-second-survey.md)
 - [One taken sibling hid the gap of a deeper one](taken-sibling-hides-a-gap.md)
 - [A signer or judge that had been paused was not asked for a minute](thawed-signer-not-asked.md)
 - [A key guessed its predecessor when no peer answered in time](unanswered-poll-guesses.md)
@@ -908,6 +909,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [The topic committed failed transactions again, with no fault](topic-commits-failed-transactions-again.md)
 - [Subscribers behind NAT in one subnet missed messages](subscribers-of-one-subnet-miss-messages.md)
 - [A topic could not be left after the API had restarted](topic-outlives-its-server.md)
+- [A second Close of an old server stranded a later one's topics](second-close-strands-topics.md)
 - [Two restarts committed posts again](two-restarts-commit-posts-again.md)
 - [A hidden validator with a topic gave its address away](validator-with-topic-leaks-address.md)
 - [Posts that waited shut out blocks](waiting-posts-shut-out-blocks.md)
@@ -968,6 +970,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [One failed unlock stopped a guard for good](guard-hangs-after-failed-unlock.md)
 - [A chain stayed halted after a partition](halted-after-a-partition.md)
 - [After a restart on an idle chain, a post was dropped as a repeat](idle-chain-drops-a-post.md)
+- [A CometBFT node that had just started misdated its blocks](start-misdates-its-blocks.md)
 - [One refused run of datagrams decided for all peers, or for none](joined-sends.md)
 - [Two nodes that lag withhold what they took in a cut](lagging-peer-counts-as-a-carrier.md)
 - [A proposal over 16 MiB spread only by catch-up](large-proposal-spreads-only-by-catch-up.md)
@@ -1026,7 +1029,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [The downlink's rate became NaN, and the node pulled nothing](a-rate-that-is-no-number.md)
 - [Prompt answers renewed the wait of slow ones](prompt-answers-renew-a-delay.md)
 - [Three tests failed without a fault of the node](three-tests-failed-without-a-fault.md)
-- [A block that is signed again and arrives late looks like a fork (open)](late-block-signed-again-looks-like-a-fork.md)
+- [A block that is signed again and arrives late looks like a fork](late-block-signed-again-looks-like-a-fork.md)
 - [A node that was over 8 s behind fetched the votes in its own queue](counted-votes-fetched-again.md)
 - [A backlog of votes kept its memory for good](backlog-memory-kept.md)
 - [Voters back off after a heal, though their votes fit (open)](backoff-after-a-heal.md)

@@ -1,4 +1,4 @@
-# Partly open: the node of a first try answered its retry with `ambiguous`
+# The node of a first try answered its retry with `ambiguous`
 
 **Found by** a tester (a model), on real nodes, while it tried to break a fix.
 
@@ -14,12 +14,13 @@ With an outside signer's key, a publish by request ID got 429 for want of upload
 
 The try is noted before it waits for memory.
 
-The case of the restart is open. Left to try: write the ID to disk before the body is read, which costs a sync for each such publish.
+It is also written to `answers.tries`, a ring of 32,768 records, in the background and without a sync: a try that a power loss takes causes only a refusal.
+A record is wiped when its request gets a number. Otherwise it would outlast a lost `answers`, and let the retry make a second block.
 
 ## Test
 
-`TestAFirstTryThatFindsNoRoomCanBeRetried`, which failed before. `TestRetry_AFirstTryOutlastsARestart` is expected to fail. The tester's case with 429 passes, and that with a restart fails.
+`TestAFirstTryThatFindsNoRoomCanBeRetried`, which failed before. So did `TestRetry_AFirstTryOutlastsARestart`. `TestFirstTries_OnlyThoseWithoutABlockOutlastTheBook` has the wiping.
 
 ## Cost
 
-One more call into the node for each such publish.
+One more call into the node for each such publish, two small writes, and a file of up to 1 MiB, which `dfdd41a6` ignores.

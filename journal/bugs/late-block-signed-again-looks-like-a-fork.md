@@ -1,4 +1,4 @@
-# A block that is signed again and arrives late looks like a fork (open)
+# A block that is signed again and arrives late looks like a fork
 
 **Found by** a model, in CI's random schedule `9115x`, after changes to the dialer and to TCP had moved its timing.
 
@@ -11,9 +11,11 @@ The partition healed after 18 s, so that time was over when block 12 was saved, 
 | --- | --- |
 | Wait another 250 ms at each review. | The seed passes, which confirms the cause. It is no fix: the later blocks can take longer, and reviews would renew the wait. |
 | Count the 10 s from the block's arrival. | Not built. A real fork would be told 10 s after a partition has healed and its blocks have come, which is beyond the promise. |
-| Wait while the node is fetching later blocks of the key. | Not built, for lack of time. It looks right, but streams do not know what the node is fetching. |
+| **Wait while the node is fetching later blocks of the key.** | Built. Only blocks count that are being served, lie at or below the reader's position, and were published before those 10 s ended. So a fork that goes on cannot renew the wait, and the limits that retention sets still hold. |
 
-**Test.** `TestResigned_BlockThatArrivesLateIsNoFork`, which is expected to fail.
+**Test.** `TestResigned_BlockThatArrivesLateIsNoFork`, whose stream is now told what its node fetches, and `TestResigned_AForkIsToldOnceNoLaterBlockIsComing`. The seed `9115x` is no longer excused.
+
+**Cost.** A real fork is told once those blocks are saved. A stream whose 10 s are over makes one more call into the node. Later blocks of which no peer has yet told the node cannot hold the verdict back.
 
 ## Two other schedules that moved with it
 

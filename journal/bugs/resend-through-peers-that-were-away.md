@@ -30,4 +30,4 @@ A stale copy makes the node read its block's commit, once in each height.
 
 A peer that was down, and has yet to get a commit in time, dates the block too late and drops the resend as before: `APeerThatCatchesUpAfterAStartDatesAMissedBlock`.
 The saved times of heights are on the wall clock, so a step forward while a node is down lets repeats through: `APeerWhoseClockSteppedForwardWhileItWasDownRepeatsNothing`.
-Deleting those times would end that, and was not done, since more resends would be lost to the first case.
+Deleting those times would end that, and was not done, since more resends would be lost to the first case. [A later fix](start-misdates-its-blocks.md) has ended both.

@@ -21,7 +21,7 @@ Holding up the peer's stream until that commit was weighed, and not built: block
 ## Tests
 
 `TestAPeerWhoseClockSteppedForwardWhileItWasDownRepeatsNothing` is no longer marked, and `TestARestartAfterAHaltDoesNotRunTheClockAhead` failed before.
-`TestAPeerThatHasJustStartedDatesAMissedBlock` runs a real node, and replaces `TestAPeerThatCatchesUpAfterAStartDatesAMissedBlock`. That one asked the clock alone to date a block by one old commit, which it cannot tell from a new one.
+`TestAPeerThatHasJustStartedDatesAMissedBlock` failed before too. It runs a real node, and replaces `TestAPeerThatCatchesUpAfterAStartDatesAMissedBlock`. That one asked the clock alone to date a block by one old commit, which it cannot tell from a new one.
 
 ## Cost
 

@@ -22,3 +22,16 @@ Recovery is told of every vote that waits.
 ## Cost
 
 A tally is compared with more waiting votes, as in `dfdd41a6`.
+
+## In the simulated storm
+
+500 nodes, with the same flags and seed 1, one run each. The last two rows have [the measured push time](../storm-push-time.md), [the backlog's memory](backlog-memory-kept.md) and other changes too.
+
+| | blocks' p95, s | votes delivered | KB of heap a node |
+| --- | --- | --- | --- |
+| `dfdd41a6`, on record | | 97.5% | 5,862 |
+| before the fix, on record | 1.73 | 96.3% | 6,567 |
+| with jobs of up to 0.5 s | 1.89 | 97.6% | 3,769 |
+| `ae93e188` | 1.51 | 97.4% | 3,580 |
+
+These machines cannot carry that storm, so every row breaks promise 5.

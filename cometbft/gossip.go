@@ -102,7 +102,7 @@ func (n *Node) offerTx(p *streamPeer, tx types.Tx) (prefix []byte, _ offering) {
 func (ps *peers) takeOffered(p *streamPeer, tx types.Tx, message []byte) {
 	id, early := idOf(tx), ps.undated.awaitsDate()
 	s, fresh := ps.admitOffered(id, message)
-	if !fresh && early && !ps.undated.keep(id, keptOffer{p, tx, message[:min(len(message), maxStampSize)]}, ps.chainHeight()) {
+	if !fresh && early && !ps.putOff(id, keptOffer{p, tx, message[:min(len(message), maxStampSize)]}) {
 		s, fresh = ps.admitOffered(id, message)
 	}
 	if !fresh || ps.stamps.noteCopy(id, p) { // the reactor would hash a copy twice more, and print it

@@ -264,7 +264,7 @@ func TestAPeerThatHasJustStartedDatesAMissedBlock(t *testing.T) {
 	after := time.Now()
 	must(t, c.nodes.Stop())
 	must(t, os.RemoveAll(filepath.Join(c.nodes[0].Comet.DBDir(), "larkcast_heights.db")))
-	c.nodes[0].Comet.Consensus.TimeoutCommit = 2 * time.Second // so that the copies come before the next commit
+	c.nodes[0].Comet.Consensus.TimeoutCommit = 4 * time.Second // longer than the node holds up a peer
 	time.Sleep(2 * time.Second)                                // it is away, so its last commit is old
 	c.start(0)
 	peer := c.gossiper(cut)

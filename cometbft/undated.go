@@ -17,6 +17,9 @@ type undated struct {
 	dated            chan struct{} // closed at the first commit that is not from the past
 	maxTxs, maxBytes int
 
+	// patience is closed a while after its first call. All peers together are held up no longer.
+	patience func() <-chan struct{}
+
 	mu     sync.Mutex
 	known  int64 // the highest height that existed at the last look, or 0 before the first
 	offers []keptOffer
@@ -25,7 +28,13 @@ type undated struct {
 }
 
 func newUndated(c *config.MempoolConfig) *undated {
-	return &undated{dated: make(chan struct{}), maxTxs: c.Size, maxBytes: int(c.MaxTxsBytes), places: map[txID]int{}}
+	u := &undated{dated: make(chan struct{}), maxTxs: c.Size, maxBytes: int(c.MaxTxsBytes), places: map[txID]int{}}
+	u.patience = sync.OnceValue(func() <-chan struct{} {
+		over := make(chan struct{})
+		time.AfterFunc(statusPause, func() { close(over) })
+		return over
+	})
+	return u
 }
 
 // keptOffer is a transaction, its peer, and the beginning of that one's message.
@@ -52,19 +61,40 @@ func (u *undated) awaitsDate() bool {
 	}
 }
 
-// keep takes an offer that looks like a repeat. Of two with the same bytes, the one that left later counts.
-// It returns false if the wait is over.
-func (u *undated) keep(id txID, o keptOffer, chainHeight int64) bool {
+// putOff takes an offer that looks like a repeat. It returns false if that can be judged again now, since the blocks have dates.
+// A node that is about to have a new commit waits for it, so that the peer's later transactions do not overtake this one.
+func (ps *peers) putOff(id txID, o keptOffer) bool {
+	if _, timed := o.left(); !timed { // so no date would change its verdict
+		return true
+	}
+	u := ps.undated
+	u.look(ps.chainHeight())
+	if !ps.lags() && !ps.comet.ConsensusReactor().WaitSync() {
+		select {
+		case <-u.dated:
+		case <-u.patience():
+		case <-ps.ctx.Done():
+		}
+	}
+	return u.keep(id, o)
+}
+
+// look notes that a height exists.
+func (u *undated) look(chainHeight int64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.known = max(u.known, chainHeight)
+}
+
+// keep returns false if the wait is over. Of two offers with the same bytes, the one that left later counts.
+func (u *undated) keep(id txID, o keptOffer) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if !u.awaitsDate() {
 		return false
 	}
-	left, timed := o.left()
-	if !timed { // so no date would change its verdict
-		return true
-	}
-	u.known, o.prefix = max(u.known, chainHeight), slices.Clone(o.prefix)
+	left, _ := o.left()
+	o.prefix = slices.Clone(o.prefix)
 	if i, ok := u.places[id]; ok {
 		if earlier, _ := u.offers[i].left(); earlier < left {
 			u.offers[i].from, u.offers[i].prefix = o.from, o.prefix

@@ -16,7 +16,8 @@ The saved times are gone. They had been kept since, without them, the first case
 one that did not exist at the node's last look, and is still the chain's highest. The precommits then date every block, whatever the wall clock says.
 `larkcast_heights` has one record, of when the last commit came, for the age of posts. Without it the wall clock tells, as in `dfdd41a6`, which reads that record as one more height.
 
-Holding up the peer's stream until that commit was weighed, and not built: block sync shares the stream.
+The first version only kept such offers. In 2 runs of 60 on busy cores, the older tests of a restart then found the resend committed after a later transaction: the first commit had been signed before the stop.
+So a node that neither syncs nor lags first holds up the peer for that commit, for 2 s in all. It cannot wait longer, since block sync shares the stream, and an idle chain may need the peer's next transaction.
 
 ## Tests
 
@@ -25,7 +26,7 @@ Holding up the peer's stream until that commit was weighed, and not built: block
 
 ## Cost
 
-Up to a mempool's worth of memory until that commit. Such a resend waits for it, so on a chain without empty blocks it waits for another transaction, and it comes after the transactions that followed it.
+Up to a mempool's worth of memory until that commit. Such a resend waits for it, so on a chain without empty blocks it waits for another transaction, and after 2 s the transactions that followed it overtake it.
 
 ## What is left
 

@@ -195,6 +195,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [swamped](swamped.md) | which pushes a node does without when it is too slow for all of them |
 | [collector-and-index](collector-and-index.md) | why small blocks cost more with every minute, and memory as the price of the cure |
 | [packed-index](packed-index.md) | what a retained block needs in memory, and an index without pointers |
+| [twice-the-capacity](twice-the-capacity.md) | measuring overload beside full networks, and what refused calls and history cost |
 | [ends-under-load](ends-under-load.md) | a queue for uploads, events that are encoded once, and what the command and a producer still cost |
 | [starved-sole-holder](starved-sole-holder.md) | why the only holder of a block sent a hundredth of its link while it was short of processors |
 | [publish-window](publish-window.md) | blocks that wait their turn, and making overload reach the caller |

@@ -53,3 +53,20 @@ Nothing on the disk changes.
 | pruning 30,000, ms | 75 | 85 | 112 | 106 |
 
 **A start was 11 to 22% slower at first.** Each block missed the cache twice in the large table of Refs. It is now looked up there only as its pack is made, a search begins at the end, and a link is checked against the stored lineage.
+
+## On real nodes
+
+Three nodes began on stores of 5.4 million blocks of 192 keys, which is 90 minutes at 1,000 a second. They shared four busy cores with three of `dfdd41a6`. One run.
+
+| | CPU until ready | MB once ready | MB under load, with a third of the blocks their own |
+| --- | --- | --- | --- |
+| packed | 22 s | 1,750 | 2,550, and 2,670 at most |
+| `dfdd41a6` | over 160 s, and stopped before it was ready | | |
+
+That is 325 and 475 bytes for a block. The figure of 8 GB was not measured again. The release is probably slow for its fixed limit on memory during a start, which had been mended before.
+
+The stores came without books of answers, as after a failover. Each key's first publish then enters all its 28,000 blocks. With 64 keys at once that took about 45 s, in which the nodes were unready. That walk is older than the packs, but was not timed without them. It is open.
+
+## Pruning
+
+Each pruning moved all of a key's arrivals, and visited every block that it had pruned within the hour, under the lock that the event loop needs. It now looks only as far as what it drops, and forgets pruned blocks ten minutes at a time. The gain was not timed.

@@ -62,6 +62,14 @@ The case still failed in 2 of 38 runs on two busy cores. A developer (a model) l
 A trial now ignores each flow's gap from before its start, and is charged only for the part that has not passed. `TestTrial_IsNotFailedByEarlierLosses` and `TestTrial_ThatANewDipCutsShortLeavesRoomForMore` failed before.
 The cost is more trials behind a policer with a large burst: twice as many if that lets a second of the votes pass.
 
+## A fourth cause
+
+With that fix 3 of 16 runs failed, while the whole machine was busy. One was logged. The first train after the recovery was paced for the rate of the dip, and showed only 25 Mbit/s or more, which has no room for the votes.
+The follow-ups were spent, and too few votes came to bring a train forward, so the next came 13 s later.
+
+A train that beats such a limit, and leaves open whether the votes fit, is now followed by another within a second. `TestTrial_FollowsATrainThatWasTooSlowToTell` failed before. Six of six runs then passed, which is too few to show that the case is cured.
+The two other failures had lost 2 and 3% of the votes, with the downlink's estimate right by the end. They were not traced.
+
 ## Found on the way, and open
 
 Neither is traced, and no fix was tried.

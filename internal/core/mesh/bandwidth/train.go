@@ -115,7 +115,7 @@ func (e *Estimator) measured(d *direction, via *peer.Peer, id uint16, b bounds) 
 		e.schedule(d, d.bound(b, via))
 		d.followTrains(before, d.rate)
 		if e.withholdsVotes(d) {
-			e.tryWithoutLimit(b.lower)
+			e.tryWithoutLimit(b)
 		}
 		if d == &e.up && alike(b.upper, d.rate) {
 			e.sendFan()

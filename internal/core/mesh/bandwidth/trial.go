@@ -27,9 +27,16 @@ func (e *Estimator) withholdsVotes(d *direction) bool {
 }
 
 // tryWithoutLimit ends such a limit if a train has come at a rate that has room for the votes.
-func (e *Estimator) tryWithoutLimit(came float64) {
+// One that has beaten the limit, and was too slow to tell more, is soon followed by another.
+func (e *Estimator) tryWithoutLimit(b bounds) {
 	now, demand := e.env.Now(), e.traffic.VoteDemand()
-	if alikeShare*came > max(demand, e.down.sustained(now)) && e.trials.failed.Take(now, 1, 1/longestHold.Seconds(), mostTries) {
+	switch came := alikeShare * b.lower; {
+	case came <= e.down.sustained(now):
+	case came <= demand:
+		if alikeShare*b.upper > demand {
+			e.down.timer.Within(fullFor / 2)
+		}
+	case e.trials.failed.Take(now, 1, 1/longestHold.Seconds(), mostTries):
 		t := &e.trials
 		t.size, t.began = int(demand*fullFor.Seconds()), now
 		e.down.until, t.toPass = 0, t.size

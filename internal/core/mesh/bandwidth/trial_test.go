@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -44,6 +45,20 @@ func TestTrial_ThatANewDipCutsShortLeavesRoomForMore(t *testing.T) {
 	}
 }
 
+// The train was paced for the rate of the dip, and came at that pace.
+func TestTrial_FollowsATrainThatWasTooSlowToTell(t *testing.T) {
+	healthy := pipe{mbit: 100, queue: 1 << 20}
+	r := settled(1, healthy, healthy)
+	r.traffic.VoteDemand = func() float64 { return 35 * wire.Mbit }
+	d, via := &r.Estimator.down, r.table.Within(ident.Subtree{})[0]
+	d.set(r.clock.Now(), 2*wire.Mbit, longestHold)
+	d.followUps, d.pause, d.awaited = 0, lastPause, []sentTrain{{via: via, id: 1}}
+	r.measured(d, via, 1, bounds{25 * wire.Mbit, unbounded.upper})
+	if r.run(3 * time.Second); r.mbits()[1] < 70 {
+		t.Errorf("%v Mbit/s", r.mbits())
+	}
+}
+
 func TestTrial_IsNotFailedByEarlierLosses(t *testing.T) {
 	healthy := pipe{mbit: 100, queue: 1 << 20}
 	r := settled(1, healthy, healthy)
@@ -52,7 +67,7 @@ func TestTrial_IsNotFailedByEarlierLosses(t *testing.T) {
 	r.votes(time.Second)
 	r.run(150 * ms) // the queue empties, and the last losses have yet to show
 	r.down = healthy
-	r.tryWithoutLimit(100 * wire.Mbit)
+	r.tryWithoutLimit(bounds{100 * wire.Mbit, 100 * wire.Mbit})
 	if r.votes(100 * ms); r.Estimator.down.limits(r.clock.Now()) {
 		t.Errorf("the limit is back, at %v Mbit/s", r.mbits())
 	}

@@ -415,6 +415,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Keys that leave, and trusted nodes
 
+- [A holder of a thief's block was asked for a missing end with each offer](guide-is-asked-with-each-offer.md)
 - [Trusted nodes that lagged drew more callers, and confirmed nothing](lag-draws-callers.md)
 - [An old list sealed a returned key for good](old-list-seals-a-returned-key.md)
 - [A block that reused an expired number expired untold](reused-number-expires-untold.md)

@@ -77,6 +77,12 @@ func TestSealsThroughRandomFaults(t *testing.T) {
 	}
 }
 
+// No node has the seal's end, and readers keep searching for a number of which two nodes offer a thief's block.
+func TestSeal_AGuideIsNotAskedTheSameWithEachOffer(t *testing.T) {
+	t.Parallel()
+	runTheft(t, 29)
+}
+
 func runTheft(t *testing.T, seed uint64) {
 	t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 		t.Parallel()

@@ -72,7 +72,8 @@ type guide struct {
 	list *ask.Pending
 	// since and offered are its first such offer and its latest, and asked when it last got a List.
 	since, offered, asked env.Time
-	fruitful              bool // it has taken the walk further since then
+	askedFrom             uint64 // the number above its offer from which it was last asked down
+	fruitful              bool   // it has taken the walk further since then
 }
 
 // Name lets in a block that the application reads by its hash.
@@ -227,11 +228,19 @@ func (es *Endings) Prove(l *log.Log, from *peer.Peer, m *wire.Headers) (further 
 	switch {
 	case g.list.Open():
 	case offered != nil && offered.Seq <= es.LastTaken(l) && now-g.asked >= log.ListRetry:
-		es.askDown(l, g, es.knownAbove(l, p, offered.Seq))
+		if from := es.knownAbove(l, p, offered.Seq); !p.askedInVain(g, from, now) {
+			g.askedFrom = from
+			es.askDown(l, g, from)
+		}
 	case further:
 		es.askDown(l, g, 0)
 	}
 	return further
+}
+
+// askedInVain reports whether a guide has had its time, and was lately asked the same. Each search for a reader can bring its offer again.
+func (p *proof) askedInVain(g *guide, from uint64, now env.Time) bool {
+	return g.askedFrom == from && p.changed < g.asked && now-max(p.advanced, g.since) >= log.GoneAfter && now-g.asked < log.GoneAfter
 }
 
 // descend names the parent of each header that is named itself, and returns the other headers.

@@ -51,6 +51,25 @@ With `dfdd41a6` that was 6.5, 6.9 and 6.6 s, and 7.4, 8.6 and 7.2. A real networ
 
 With 700 nodes, five of them trusted, at `--slowdown 1.2`, both together took the median from 8.7 to 6.2 s, and the handshakes from 302 to 264 a node.
 
+Without a shortage of CPU, and without votes:
+
+| nodes | relays that relay again within 15 s | p95 before, s | from 15 s after, s | median ready, s |
+| --- | --- | --- | --- | --- |
+| 1,000, the final build | 709 of 720 | 0.39 to 0.42 | 0.38 to 0.41 | 2.3 |
+| 10,000, with the first four changes | 7,158 of 7,200 | 0.42 to 0.48 | 0.40 to 0.46 | 6.1 |
+
+The larger run took over an hour of CPU and 21 GB or more. **It had one violation, which is not traced.** One start of 10,000 ended 4.4 s after its quorum, with no recorded answer from a node that a peer had named.
+The two had a session, and no block was missing. So soon a start ends only if every row is complete. Either the record missed that answer, or the row was lost.
+
+## With the day's other changes
+
+The first scenario, on the main branch with [the later fix of the wait](bugs/fetch-uses-up-the-wait.md) and others' work:
+
+| seed | median ready, s | p95 | over 10 s late | untouched nodes' worst p95, s |
+| --- | --- | --- | --- | --- |
+| 1 | 8.0 | 12.2 | 0 of 39 | 1.65 |
+| 2, not tuned to | 6.7 | 10.1 | 0 of 38 | 1.28 |
+
 ## Not done
 
 - **Asking fewer peers.** The promise is that no holder whose address the node had goes unasked. Most of those are its table too.
@@ -60,7 +79,7 @@ With 700 nodes, five of them trusted, at `--slowdown 1.2`, both together took th
 
 ## What stands in the way
 
-A start still takes about 2,200 packets where 850 would do, and on the slower of the two machines that is 12 s of what its blocks leave. Any silent address costs 5 s.
+A start still takes about 2,200 packets where 850 would do, and on the slower of the two machines that takes 8 to 12 s. Any silent address costs 5 s.
 `TestALoadThatBeginsOnSharedLinksDrawsNoCopies` is close to its limit of 2 copies: four other seeds gave 1.77 to 1.94 before, and 1.68 to 2.02 after. Its own gave 2.09 with one build of this change.
 
 ## The overlay's bounded tables

@@ -72,3 +72,8 @@ So a slow hand-over moved the next pause later, which left the next hand-over on
 
 The client now asks for a send buffer of 2 MiB. With 51 real nodes in a storm on three cores, the median hand-over fell from 0.16 and 0.42 s to 0.001 and 0.07 s, on two seeds. That load is at a tipping point, so the blocks' own times there say little.
 It needs the `wmem_max` that the manual asks for. The Rust client does not do this yet.
+
+## The third question, written before the run
+
+What does the finished work give at full size, beside `dfdd41a6` on the same machines? The trusted nodes' load, the peers that a start meets and the depth of the push all grow with the network, so 2,000 nodes do not answer it.
+125 machines run the bare sender, and then `machines-restart`, `mass-faults`, `vote-storm` and `all-restart` once with each build.

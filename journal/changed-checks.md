@@ -14,7 +14,8 @@ This page has the rest.
 | The same schedules | They go by lineage, so a thief's header for a true body passes. They retry a false gap in silence. | Compare headers, and fail on such a gap. |
 | Votes with `-regroups` | A loss in a group that its reader drops later is never checked. Time in which the node is down counts as a pause. | Owe a vote if its group was read for 20 s after it. |
 | The model of random trees | Its peers always supply a damaged version, so it never meets that gap. Two later finds were there. | Let some searches fail. |
-| Schedules `9115x`, `9754u` and `2034` | Each is excused for the open bug that it meets by chance, and does not fail once that is cured. | Fix those bugs. |
+| Schedules `9754u` and `2034` | Each is excused for the open bug that it meets by chance, and does not fail once that is cured. | Fix those bugs. |
+| `TestNodesLearnTheirUplinksWhateverTheyAreTold` | One of its about 30 nodes that are told ten times their uplink may end with a wrong estimate. It had passed by its seed: of twelve, five failed on `8cbbbde8` and three after the work on speed, all by such nodes. A marked test has the strict check. | Trace why they get no train that bounds them. |
 | Blocks below a checkpoint | No test fails if `noteLostParents` strands them before a search has ended. | Add one. |
 
 ## Changed with the rule

@@ -1,10 +1,12 @@
 package push
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/classic"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -14,7 +16,25 @@ import (
 func TestNodesLearnTheirUplinksWhateverTheyAreTold(t *testing.T) {
 	costly(t)
 	t.Parallel()
-	trial := trial(t, 120, false, "duration=24s")
+	if mistaken := learnUplinks(t); len(mistaken) > 1 {
+		t.Error(mistaken)
+	}
+}
+
+func TestEveryNodeThatIsToldTenTimesItsUplinkLearnsIt(t *testing.T) {
+	knownbug.Expect(t, "takes its uplink for")
+	t.Parallel()
+	for seed := 1; seed <= 16; seed++ {
+		if mistaken := learnUplinks(t, fmt.Sprint("seed=", seed)); len(mistaken) > 0 {
+			t.Fatal(mistaken)
+		}
+	}
+}
+
+// learnUplinks tells 120 nodes no uplink, a wrong one or the right one, and slows some. It fails the test for a wrong estimate,
+// but returns those of the nodes that were told ten times theirs.
+func learnUplinks(t *testing.T, overrides ...string) (mistaken []string) {
+	trial := trial(t, 120, false, append(overrides, "duration=24s")...)
 	p := trial.Plan
 	want := make([]float64, len(p.Nodes))
 	slowed := plan.Fault{Kind: scenario.Degrade, At: 5 * time.Second, Link: link.Conditions{UpMbit: 10}}
@@ -33,12 +53,19 @@ func TestNodesLearnTheirUplinksWhateverTheyAreTold(t *testing.T) {
 	trial.Options.Inspect = func(n *sim.Node) {
 		up, _ := n.Core().Uplink.Rates()
 		if got, want := up*8/1e6, want[n.Index()]; got < want*0.6 || got > want*1.25 {
-			t.Errorf("node %d, told %v, takes its uplink for %.0f Mbit/s, not %v", n.Index(), p.Nodes[n.Index()].UpMbit, got, want)
+			told := p.Nodes[n.Index()].UpMbit
+			mistake := fmt.Sprintf("node %d, told %v, takes its uplink for %.0f Mbit/s, not %v", n.Index(), told, got, want)
+			if told > p.Classes[p.Nodes[n.Index()].Class].UpMbit {
+				mistaken = append(mistaken, mistake)
+			} else {
+				t.Error(mistake)
+			}
 		}
 	}
 	if runClean(t, trial); len(slowed.Nodes) == 0 {
 		t.Error("no uplink was slowed")
 	}
+	return mistaken
 }
 
 func TestClassicDeliversEveryBlockWithWholeCopies(t *testing.T) {

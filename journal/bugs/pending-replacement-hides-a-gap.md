@@ -6,11 +6,21 @@
 
 **Cause.** The stream took [any replacement](returned-primary-skips-its-standbys-blocks.md#a-false-gap-that-the-fix-caused) for a sign that the parent had never left its producer.
 
-**Fix.** A producer that replaces its own lost block goes on from the replacement. So only a child from before the replacement can name a block that never spread. The stream compares the times at which its node saved them, or the `top` of a pruned replacement's record.
-The first version compared times of publication. Another tester (a model) had the standby replace the block after the child was published, and got no gap (`later-replacement-still-hides-a-gap`, `TestLostParent_ThatAStandbyReplacedLaterIsAGap`).
-What matters is whether this node sought the parent in time. A child that is past the window now also shows that its parent is, however fresh the replacement.
+**Fix.** A replacement excuses no missing parent. The exception is deleted.
 
-**Cost.** A reader that is over an hour behind gets a needless gap if its node saved the replacement before the child. The parent is then lost indeed, but was never confirmed. A needless gap is better than a missing one.
+A producer that replaces its own lost block, and a cut-off standby that replaces a confirmed one, leave the same headers: a replacement, and a child that names another block. Only the receipts differ, and no reader's node has those.
+Two rules tried to tell them apart by order, and testers (models) broke both:
 
-**Test.** `TestLostParent_ThatWasReplacedIsAGapOnlyIfTheKeyWentOnFromIt`. It replaces two tests that demanded no gap for a child which came after the replacement, which is this bug. It demands none for an earlier child, with the replacement held and pruned.
-The scripts of both bugs pass.
+| no gap if | what hid a confirmed block |
+| --- | --- |
+| the replacement was published after the child (`c4ee86f6`) | The standby published late (`later-replacement-still-hides-a-gap`). |
+| the node saved the replacement after the child (`16b6ef19`) | Every node on the primary's side does so (`replacement-that-arrives-last-hides-a-gap`). |
+| both hold (not built) | A standby that publishes late and arrives last meets both. |
+
+A child that is past the window also shows that its parent is, however fresh the replacement.
+
+**Cost.** [The false gap](returned-primary-skips-its-standbys-blocks.md#a-false-gap-that-the-fix-caused) is back, for a held replacement too: a reader that is over an hour behind is told of a parent that is lost indeed, but was never confirmed.
+So the acceptance script `replaced-lost-block-gives-a-false-gap` fails, and `TestLostParent_ThatNeverLeftItsProducerIsNoGap` is marked. A needless gap is better than a missing one.
+Left to try: a stored record that the node sought the parent in vain, while that was in the window and most contacts answered.
+
+**Test.** `TestLostParent_ThatWasReplacedIsAGap` failed before. It demands the gap in both orders, with the replacement held and pruned, and replaces a test that forbade it when the child came first. `TestLostParent_ThatAStandbyReplacedLaterIsAGap` has the late standby.

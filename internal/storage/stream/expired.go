@@ -3,7 +3,6 @@ package stream
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -157,8 +156,8 @@ func (x *expired) owe(p store.Position) {
 }
 
 // noteExpiredParent comes before a lane takes a block. The branch that a key went on with has no record, so only its next
-// block shows that the reader has missed one. A parent inside the window is left to the node's own search, and one that
-// was replaced after its child had come may never have left its producer. The end of a side branch is judged by its record.
+// block shows that the reader has missed one. A parent inside the window is left to the node's own search.
+// A replacement excuses no parent: nothing shows whether that was confirmed. The end of a side branch is judged by its record.
 func (f *Follower) noteExpiredParent(l *lane, child *block.Header) {
 	p := position.ParentOf(child)
 	onBranch := child.Seq > l.Seq || l.StillLacks(store.Position{Producer: child.Producer, Seq: child.Seq, Hash: child.Hash})
@@ -166,40 +165,10 @@ func (f *Follower) noteExpiredParent(l *lane, child *block.Header) {
 		return
 	}
 	overdue := f.store.Leases.Overdue(p.Producer, p.Seq) || f.store.Leases.Overdue(p.Producer, child.Seq)
-	if overdue && l.AvoidedParent(child) && !f.parentReplaced(child) {
+	if overdue && l.AvoidedParent(child) {
 		l.NoteLacking(p)
 		l.expired.owe(p)
 	}
-}
-
-// parentReplaced reports whether a block's missing parent was replaced after the node had saved the block, and so had sought the parent.
-// Otherwise the replacement may be a standby's, and the parent confirmed. Once the replacement is pruned its record counts,
-// unless a record has the missing block's header too, which shows that a node saved it.
-func (f *Follower) parentReplaced(child *block.Header) (found bool) {
-	p := position.ParentOf(child)
-	if h := f.store.Replacement(p.Producer, p.Seq); h != nil {
-		return f.savedAt(child) <= f.savedAt(h)
-	}
-	ends, _ := f.store.EndsToTell(p.Producer) // the lane's copy may be from before the pruning
-	for _, e := range ends {
-		for _, h := range [...]*block.Header{e.Header, e.Rival} {
-			if h.Seq == p.Seq && h.Hash == p.Hash {
-				return false
-			}
-			found = found || h.Seq == p.Seq && h.Replaces && e.Top >= child.Seq
-		}
-	}
-	return found
-}
-
-// savedAt returns when a held block was saved, on the store's clock.
-func (f *Follower) savedAt(h *block.Header) (at time.Duration) {
-	for _, b := range f.store.History(h.Producer).Between(h.Seq, h.Seq) {
-		if b.SameBlock(h) {
-			at = b.Saved
-		}
-	}
-	return at
 }
 
 // isOwed also judges a record that may yet be attested, so that the mark remembers what its anchors prove now.

@@ -417,6 +417,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 - [A holder of a thief's block was asked for a missing end with each offer](guide-is-asked-with-each-offer.md)
 - [Trusted nodes that lagged drew more callers, and confirmed nothing](lag-draws-callers.md)
+- [New trusted nodes lifted a seal that the old ones had stated](new-trusted-nodes-lift-an-agreed-seal.md)
 - [An old list sealed a returned key for good](old-list-seals-a-returned-key.md)
 - [A block that reused an expired number expired untold](reused-number-expires-untold.md)
 - [Idle keys pushed a removed producer out of the trusted nodes' list](idle-keys-push-out-a-removed-producer.md)

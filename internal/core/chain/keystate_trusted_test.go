@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 func TestSealEndsOnANodeThatMissedTheKeysReturn(t *testing.T) {
@@ -125,23 +126,62 @@ func TestSealStaysAgainstAnswersFromBeforeIt(t *testing.T) {
 	}
 }
 
-func TestSealStaysAgainstTrustedNodesThatWereListedAfterIt(t *testing.T) {
-	t.Parallel()
+func trusting(indexes ...int) func(*world) {
+	return func(w *world) {
+		var nodes []*node
+		for _, i := range indexes {
+			nodes = append(nodes, w.nodes[i])
+		}
+		w.trust(nodes...)
+	}
+}
+
+// outlastSeal seals a key and takes its entry out, between two changes of the trusted nodes. Nodes 5 to 7 then bring a thief's block.
+func outlastSeal(t *testing.T, before, after func(*world)) {
 	w := newWorld(t, 8, 1)
-	end, later := w.history(1, 3, 100)[2], w.nodes[5:]
+	end := w.history(1, 3, 100)[2]
+	before(w)
 	w.isolate(5, 6, 7)
-	forged := w.extend(end, 1, later)[0]
+	forged := w.extend(end, 1, w.nodes[5:])[0]
 	listed := *w.network
 	w.setNetwork(w.nodes[:5], sealingAt(end))
+	w.run(20 * time.Second)
 	w.setNetwork(w.nodes, func(n *network.Network) { *n = listed; removing(n) })
 	w.run(time.Minute)
 	w.nodes[1].restart(nil)
 	w.isolate()
 	w.redial()
-	w.trust(later...)
+	after(w)
 	if w.run(time.Minute); w.nodes[1].holds(forged) || w.nodes[2].holds(forged) {
 		t.Error("a sealed node has taken the thief's block")
 	}
+}
+
+func TestSealStaysAgainstTrustedNodesThatWereListedAfterIt(t *testing.T) {
+	t.Parallel()
+	t.Run("the first", func(t *testing.T) { outlastSeal(t, trusting(), trusting(5, 6, 7)) })
+	t.Run("added", func(t *testing.T) { outlastSeal(t, trusting(4), trusting(4, 5, 6)) })
+	t.Run("in place of others", func(t *testing.T) { outlastSeal(t, trusting(2, 3, 4), trusting(5, 6, 7)) })
+}
+
+func TestSealEndsByLaterTrustedNodesThatHaveStatedIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 1)
+	end, away, producers := w.history(1, 3, 100)[2], w.nodes[1], w.network.Producers
+	w.trust(w.nodes[4])
+	w.setNetwork(w.nodes, sealingAt(end))
+	w.run(20 * time.Second)
+	w.trust(w.nodes[5:]...)
+	w.run(20 * time.Second)
+	away.kill()
+	w.setNetwork(slices.Concat(w.nodes[:1], w.nodes[2:]), func(n *network.Network) { n.Producers, n.Retired = producers, nil })
+	w.run(20 * time.Second)
+	missed := w.nodes[0].publish(100)
+	w.run(5 * time.Second)
+	w.setNetwork(w.nodes, removing)
+	w.run(10 * time.Second)
+	away.restart(nil)
+	w.until(time.Minute, "the node has the later block", func() bool { return away.holds(missed) })
 }
 
 func TestAnOldListWithOtherTrustedNodesSealsNoReturnedKey(t *testing.T) {
@@ -156,4 +196,9 @@ func TestAnOldListWithOtherTrustedNodesSealsNoReturnedKey(t *testing.T) {
 	if w.run(time.Minute); !stale.holds(missed) {
 		t.Error("the node lacks the later block")
 	}
+}
+
+func TestSealOutlastsTheOnlyTrustedNodesDisk(t *testing.T) {
+	knownbug.Expect(t, "the thief's block")
+	outlastSeal(t, trusting(4), func(w *world) { w.nodes[4].restart(memfs.New()) })
 }

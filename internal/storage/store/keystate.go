@@ -37,7 +37,7 @@ type KeyState struct {
 	Revocable bool
 	// Agreed says that most trusted nodes have stated the seal.
 	Agreed bool
-	// Trusted names the trusted nodes that were listed when the seal came.
+	// Trusted names the trusted nodes that were listed when the seal came, or have stated it since.
 	Trusted NodeTags
 }
 
@@ -230,13 +230,23 @@ func (s *Store) SealBy(key ident.Key, by env.Time) {
 	}
 }
 
-// NoteSealAgreed notes that most trusted nodes state a key's seal, if it has one that is not revocable.
-func (s *Store) NoteSealAgreed(key ident.Key) {
+// NoteSealAgreed notes that most trusted nodes state a key's seal, and which, if it has one that is not revocable.
+func (s *Store) NoteSealAgreed(key ident.Key, stating []ident.Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if state := s.index.departures.byKey[key]; state.sealedForGood() && !state.Agreed {
-		state.Agreed = true
-		s.index.setDeparture(key, state)
+	old := s.index.departures.byKey[key]
+	if !old.sealedForGood() {
+		return
+	}
+	next := old
+	next.Agreed = true
+	for _, node := range stating {
+		if !next.Trusted.Has(node) {
+			next.Trusted += NodeTags(tagOf(node))
+		}
+	}
+	if next.term != old.term {
+		s.index.setDeparture(key, next)
 	}
 }
 

@@ -13,31 +13,42 @@ import (
 
 // missedReturn reports whether the node keeps a seal from before a key was last a producer. Trusted nodes state a seal until then, and take
 // nothing beyond it. So the key has returned if most say that it has left without a seal, and have stated the seal earlier or hold a later block.
-// Their leaving the key out shows no return.
+// Only those count that can have known the seal. Their leaving the key out shows no return.
 func (ag *Agreement) missedReturn(key ident.Key) bool {
 	state := ag.node.Store.KeyState(key)
 	if state.Phase != store.KeySealed || len(ag.facts[key]) == 0 || ag.agreesOnSeal(key) || ag.listsSeal(key) {
 		return false
 	}
-	if state.Agreed {
-		return true
-	}
-	// A node that was listed after the seal's entries had gone has never heard of it.
+	// A node that was listed after the seal's entries had gone may never have heard of it.
 	couldKnow := func(v *view) bool { return state.Trusted.Has(v.key) }
-	if log.Count(ag.views, couldKnow) < ag.node.Trust.Majority() || !ag.holdBeyond(key, state.Ends) {
+	denies := func(v *view) bool {
+		e := v.states[key]
+		return couldKnow(v) && v.whole && e != nil && !e.state.Sealed
+	}
+	most := ag.node.Trust.Majority()
+	if state.Agreed {
+		return log.Count(ag.views, denies) >= most
+	}
+	if log.Count(ag.views, couldKnow) < most || !ag.holdBeyond(key, state.Ends) {
 		return false
 	}
 	// An answer from before the node's present lists may be from before the seal, and that block a thief's.
-	denies := func(v *view) bool {
-		e := v.states[key]
-		return couldKnow(v) && v.whole && v.wholeAsOf >= ag.listsSince && e != nil && !e.state.Sealed
-	}
-	if log.Count(ag.views, denies) >= ag.node.Trust.Majority() {
+	if log.Count(ag.views, func(v *view) bool { return denies(v) && v.wholeAsOf >= ag.listsSince }) >= most {
 		return true
 	}
 	ag.stale[key] = true
 	ag.askAll()
 	return false
+}
+
+// statingSeal returns the trusted nodes that have last said that a key is sealed.
+func (ag *Agreement) statingSeal(key ident.Key) (nodes []ident.Key) {
+	for _, v := range ag.views {
+		if e := v.states[key]; e != nil && e.state.Sealed {
+			nodes = append(nodes, v.key)
+		}
+	}
+	return nodes
 }
 
 // holdBeyond reports whether most trusted nodes hold a block above a seal's highest end, or beside it. The node's latest header stands for an end that is not named.

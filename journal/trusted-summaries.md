@@ -65,7 +65,7 @@ The medians' ratio is 0.29, and the worst round's 0.41. It was not measured amon
 
 ## Wrong guesses
 
-- **A summary need only cover the window.** One lost summary then left a gap, and with it 30 s of polls. It now covers two periods.
+- **A summary need only cover the window.** One lost summary then left a gap, and with it 30 s of polls. Two periods, 6 s, were too few as well: it now covers [the window and one period](bugs/summaries-hide-what-polls-showed.md#later-votes).
 - **A slot that has agreed stays so,** and **a summary of keys is as good as an answer.** A tester [showed both wrong](bugs/summaries-hide-what-polls-showed.md).
 
 ## Cost

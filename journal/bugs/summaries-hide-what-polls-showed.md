@@ -23,3 +23,11 @@ Each summary is compared from its first slot. A summary of keys stands in for a 
 ## Cost
 
 One signed answer from each kept node after each change of the lists. No format changes.
+
+## Later votes
+
+Another tester (a model) saw in the code that a summary reached back only 6 s. A vote that came to the trusted node at the end of its 5 s window, just after a summary, was too old for the next one, and caused no poll.
+The span is now the window and the time between summaries, 8 s. The test's case of 4.8 s failed before. A summary has 16 more slots, which is up to about 100 bytes.
+
+Real runs do not show that this lost votes. With votes 4 s late, a node lacked 1 and 5 of 10, and reported them. But with a trusted node of `dfdd41a6`, which is polled, it lacked 0 and 2, so the tester withdrew the find.
+A vote whose window has passed by the time of the poll is reported, and as a rule not fetched.

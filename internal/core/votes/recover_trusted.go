@@ -15,8 +15,8 @@ import (
 const (
 	// trustedPoll is the time between polls of a trusted node, which thousands of nodes may poll. It leaves a fetch time inside the Window.
 	trustedPoll = 3 * time.Second
-	// summarySpan is how far a summary reaches back. The next one then covers one that was lost.
-	summarySpan = 2 * trustedPoll
+	// summarySpan is how far a summary reaches back. A vote that comes at the end of its Window is still in the next one.
+	summarySpan = Window + trustedPoll
 	// After slots that never agreed with a summary, polls go on for recountFor. Their answers count the votes that were missed.
 	recountFor = 30 * time.Second
 )

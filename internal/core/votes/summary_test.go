@@ -9,6 +9,13 @@ import (
 
 func TestSummaries_ALateVoteInASlotThatHadAgreedIsPolledFor(t *testing.T) {
 	t.Parallel()
+	for _, age := range []time.Duration{time.Second, Window - 200*time.Millisecond} {
+		t.Run(age.String(), func(t *testing.T) { lateVoteIsPolledFor(t, age) })
+	}
+}
+
+// lateVoteIsPolledFor has a vote of some age reach a trusted node just after a summary has left.
+func lateVoteIsPolledFor(t *testing.T, age time.Duration) {
 	const every = 2800 * time.Millisecond
 	w := newWorld(t, 2, 0)
 	n, trusted := w.nodes[0], w.nodes[1]
@@ -26,7 +33,7 @@ func TestSummaries_ALateVoteInASlotThatHadAgreedIsPolledFor(t *testing.T) {
 		standsIn()
 		w.run(every)
 	}
-	late := trusted.sign(w.ballot(128), trusted.wall().Add(-time.Second))
+	late := trusted.sign(w.ballot(128), trusted.wall().Add(-age))
 	if !standsIn() {
 		t.Fatal("equal summaries stand in for no poll")
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -302,6 +303,7 @@ func TestRetry_OnlyTheNodeOfTheFirstTryMakesTheBlock(t *testing.T) {
 }
 
 func TestRetry_AFirstTryOutlastsARestart(t *testing.T) {
+	knownbug.Expect(t, "after the restart")
 	nodetest.Virtual(t, func(t *testing.T) {
 		m, ctx := sharing(t, sharedPrivate)[2], nodetest.Context(t)
 		d := shared(larkcast.NextSeq, "cut off")

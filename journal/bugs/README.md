@@ -5,7 +5,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Publishing, confirming and forks
 
-- [The node of a first try answered its retry with `ambiguous`](first-try-is-not-noted.md)
+- [Partly open: the node of a first try answered its retry with `ambiguous`](first-try-is-not-noted.md)
 - [An outside signer's key starved beside a busy key](outside-key-loses-its-turn.md)
 - [After a recovery from a checkpoint, a failover stopped the key](standby-stops-after-a-recovery.md)
 - [A full disk deleted the record of requests](full-disk-deletes-the-record-of-requests.md)

@@ -41,13 +41,10 @@ func newShelf(t *testing.T) *shelf {
 	t.Cleanup(func() { must(t, blocks.Close()) })
 	book, err := Open(filepath.Join(dir, "answers"), blocks, slog.New(slog.DiscardHandler))
 	must(t, err)
-	s := &shelf{t, book}
-	t.Cleanup(func() { s.firstTries.close() })
-	return s
+	return &shelf{t, book}
 }
 
 func (s *shelf) reopen() {
-	s.firstTries.close()
 	book, err := Open(s.file.path, s.store, s.log)
 	must(s.T, err)
 	s.Book = book

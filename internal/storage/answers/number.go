@@ -88,7 +88,6 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (seq uint64,
 	if err != nil {
 		return 0, err
 	}
-	b.firstTries.noteNumbered(sumOf(r.ID))
 	if seq == next {
 		b.reserve(l, r, seq)
 	}

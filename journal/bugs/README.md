@@ -660,6 +660,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Outages were taken for a guard against floods](outages-throttle-a-sound-downlink.md)
 - [The last holder of a block believed for 90 minutes that it had spread](poll-believed-too-long.md)
 - [A relay in a healthy network took itself to be cut off](push-misses-nodes-at-beta-one.md)
+- [A redirect that is withdrawn unsent is dropped](withdrawn-redirect-is-dropped.md) (open)
 - [A push that had queued was awaited for seconds after it had ended](queued-push-is-awaited-in-silence.md)
 - [Behind a guard with a small burst, blocks were late](real-guard-makes-blocks-late.md)
 - [A node whose downlink had recovered went on missing votes](recovered-downlink-starved.md)

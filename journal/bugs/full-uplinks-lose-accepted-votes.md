@@ -36,3 +36,9 @@ A refusal for one peer's share does not count, since one node's restart would th
 Such a network accepts fewer votes: 43% in the script, where it took nearly all. A cut to 70% accepted 65% there and lost none, but failed on slower links. The limit needs 35 s to double. One optional byte in a tally; peers of `dfdd41a6` count as not full.
 
 Still open: eight relays that all vote, at twice what fits from the first moment, lose 4 to 9% (`TestBackoff_ASuddenLoadFromEveryRelayLosesNoVote`). It was a third.
+
+## What is left
+
+The test had passed by its seed, which a change to a start's wait in `catchup/tracker_wait.go` moved. Simulated, 10 of 60 seeds lose over 0.1% of the pairs, and 11 of 60 with the mesh, fetch, votes and tracker of `9db42db7`.
+The worst lost 20% and 14%, the others under 4%, and every loss was counted. The runs that lose had mostly accepted a third of the casts or more, and the others about 28%. So the cut probably comes too late, but that is not traced.
+`TestBackoff_FullRelaysNeverLoseAVote` shows it.

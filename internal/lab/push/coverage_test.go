@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -90,6 +91,25 @@ func TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce(t *testing.T) {
 				t.Error("that is more than lagging claims explain")
 			}
 		})
+	}
+}
+
+// The first delegate of each redirect loses its score while the stripe is queued. Left to chance, that happens in about one run of a hundred.
+func TestARedirectThatIsWithdrawnUnsentGoesToAnotherRelay(t *testing.T) {
+	knownbug.Expect(t, "redirects found no other delegate")
+	trial := trial(t, 66, true, "beta=1", "blocks.size=[1,60000]", "blocks.interval=100ms", "duration=2s")
+	for _, s := range spyOn(trial) {
+		withdrawn := map[stripeID]bool{}
+		s.handing = func(to *peer.Peer, m *wire.Manifest) {
+			if id := (stripeID{m.Proof.Header.Ref(), m.Proof.Stripe}); m.Redirects > 0 && !withdrawn[id] {
+				withdrawn[id] = true
+				to.Blame(s.parts.Env.Now())
+				to.Blame(s.parts.Env.Now())
+			}
+		}
+	}
+	if o := run(t, trial); o.Counters["drop_no_delegate"] > 0 {
+		t.Errorf("%v of %v redirects found no other delegate", o.Counters["drop_no_delegate"], o.Counters["stripes_redirected"])
 	}
 }
 

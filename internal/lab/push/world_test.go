@@ -79,8 +79,11 @@ type spy struct {
 	before func(from *peer.Peer, m wire.Message) bool
 	// pushOnly keeps the node from pulling what the push misses.
 	pushOnly bool
-	// patient keeps it from rerouting: it never hears that a stripe has left, so no wait for an ack begins.
+	// patient keeps it from rerouting: it never hears that a stripe has left, so no wait for an ack begins,
+	// and it passes over no delegate whose stripe is queued.
 	patient bool
+	// handing, if set, sees each handoff as it is queued.
+	handing func(to *peer.Peer, m *wire.Manifest)
 	rebuilt map[block.Ref]bool
 	own     []*block.Header
 }
@@ -101,6 +104,9 @@ func spyOn(trial *faults.Trial) []*spy {
 			if s.parts = p; s.patient {
 				p.Uplink = untimed{p.Uplink}
 			}
+			if s.handing != nil {
+				p.Uplink = watched{p.Uplink, s.handing}
+			}
 			s.Strategy = striped.New(p)
 			return s
 		}
@@ -111,8 +117,30 @@ func spyOn(trial *faults.Trial) []*spy {
 type untimed struct{ uplink.Sender }
 
 func (u untimed) Queue(r uplink.Run) bool {
-	r.Left = nil
+	if r.Left = nil; handoffOf(r) != nil {
+		r.Wanted = nil
+	}
 	return u.Sender.Queue(r)
+}
+
+type watched struct {
+	uplink.Sender
+	handing func(to *peer.Peer, m *wire.Manifest)
+}
+
+func (w watched) Queue(r uplink.Run) bool {
+	if m := handoffOf(r); m != nil {
+		w.handing(r.To, m)
+	}
+	return w.Sender.Queue(r)
+}
+
+// handoffOf returns the manifest with which a run hands a stripe to a delegate, or nil.
+func handoffOf(r uplink.Run) *wire.Manifest {
+	if m, ok := r.Messages[0].(*wire.Manifest); ok && m.Depth != wire.Leaf {
+		return m
+	}
+	return nil
 }
 
 func (s *spy) Handle(from *peer.Peer, m wire.Message) {

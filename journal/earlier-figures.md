@@ -480,3 +480,30 @@ The promise is 99.9% of the accepted votes.
 | falls to a thirtieth | 99.9% or more in 28 of 30 runs, and 99.2% at worst. The loss is counted. |
 
 That safety limits a voter whose relays are all far away: it [refuses casts](../docs/known-issues.md#refused-on-a-sound-link) before its uplink is full.
+
+## 10,000 real nodes at `46bf7e90`
+
+These are of `46bf7e90`, on 125 virtual machines with eight AMD EPYC cores and AVX-512. So 10,000 nodes are ten to a core, and the tunnels between the machines use those cores too.
+
+    larklab run scenarios/NAME.toml --seed S --hosts @FILE --index I --start TIME --host-mtu 60000 --keep-warm 10s
+
+The journal has [each run's seed and times, and where the time goes](where-the-time-goes.md#the-final-code). A cell has one figure for each run, over all machines. Times are in seconds.
+The machines' hosts take processors away. *Stolen* is that share while blocks spread, for the first 90% of the arrivals and for the last tenth. *Sound* is the p95 on the machines that lost under 10%.
+
+| 10,000 nodes | p50 | p95 | sound | stolen, % | upload | promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| larkspur | 0.84, 0.76, 0.77 | **1.48, 1.44, 1.37** | 0.94, 0.88, 0.89 | 11 to 16; 49 to 52 | 1.62 to 1.65 | kept twice. **2 broken** once, by one arrival after 10.8 s. |
+| the same with `977975b4`, in turn | 0.89, 0.78, 0.87 | **1.62, 1.40, 1.54** | | not recorded | 1.46 to 1.50 | kept |
+| vote-storm, with one reader in ten | 0.84 | **1.49** | 1.01 | 13; 48 | 1.72 | **2 and 5 broken**: 15 late arrivals, and 11 readers lost over 1% of the votes |
+| vote-storm, where all read | 3.30 | **6.89** | 6.13 | 8; 26 | 1.45 | **2 and 5 broken**: 1,695 late arrivals, and 8.5% of the votes lost |
+| larkspur, while ten machines lose power for 4 s and ten are cut off for 15 s | 0.84 | **1.71** | 1.27 | 14; 53 | 1.72 | **2 and 5 broken**: 1,395 late arrivals, and 85 nodes lost over 1% of the votes |
+
+On `larkspur` the p95 is about the release's, where the aim was 0.7 of it. A node takes 83 to 86 ms of CPU for a block, against 97 to 100, and 72 MB.
+The tail is the machines that lose most: the p95 is 1.8 to 2.1 s on those that lose over 30%. The violations that the reports list were on such machines too, except in the storm that all read, which [needs more CPU](../docs/known-issues.md#lost-votes) than a tenth of a core.
+
+The release ran the storm and the power loss only with 2,000 nodes, on 25 other such machines, in turn with this build. Their hosts took 8 to 12% from the first 90%.
+
+| 2,000 nodes | p95 | late arrivals | votes lost, % | `977975b4`: p95 | late arrivals | votes lost, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| vote-storm, where all read | **2.95, 3.05** | 4, 0 | 1.2, 0.8 | **8.84, 3.90** | 156, 347 | 5.0, 7.1 |
+| larkspur, while two machines lose power and two are cut off | **1.03** | 3 | 0 | **1.55** | 422 | under 0.01 |

@@ -77,3 +77,48 @@ It needs the `wmem_max` that the manual asks for. The Rust client does not do th
 
 What does the finished work give at full size, beside `dfdd41a6` on the same machines? The trusted nodes' load, the peers that a start meets and the depth of the push all grow with the network, so 2,000 nodes do not answer it.
 125 machines run the bare sender, and then `machines-restart`, `mass-faults`, `vote-storm` and `all-restart` once with each build.
+
+This cost 389 core-hours. The build was `7a491062`, and [the performance page](../docs/performance.md#real-on-many-machines) has the results. The seeds were 10201 to 10204, with `--join 30s --settle 20s --set warmup=9s`.
+`machines-restart` had `duration=45s`, and the storm `drain=20s`. The build went first in all but `mass-faults`. Each ran under its own lab, and the release's polls readiness, so it misses short lapses.
+The build's lab also has the client's larger send buffer and cheaper readers of votes, so some of the storm's gain is theirs.
+
+The bare sender's median machine had all its bytes after 0.71 to 1.13 s, by its slowest connection. 95% of the files were synced after 0.49 to 0.58 s. With 0.15 s for the first shreds, the limit is about 0.65 s.
+
+| the build; seconds | `machines-restart` | `mass-faults` | `vote-storm` |
+| --- | --- | --- | --- |
+| **p95 of all blocks; the limit is 0.65** | **1.80** | **1.15** | **2.88** |
+| the typical arrival; the slowest 1% | 0.65; 2.09 | 0.69; 1.42 | 1.49; 7.87 |
+| *When half of the nodes, 90% and the last had the median block* | | | |
+| on the producer's disk | 0.01 | 0.01 | 0.22 |
+| first word of it | 0.14, 0.20, 0.65 | 0.15, 0.20, 0.39 | 0.45, 0.54, 3.23 |
+| enough shreds | 0.60, 0.83, 2.57 | 0.62, 0.82, 1.79 | 1.44, 1.81, 21.1 |
+| saved | 0.63, 0.89, 3.40 | 0.65, 0.88, 1.88 | 1.46, 1.86, 21.7 |
+| the long tail | 2.5 | 1.0 | 19.9 |
+| *Means of the first 90%, and of the last tenth* | | | |
+| waiting for the producer | 0.04, 0.04 | 0.02, 0.02 | 0.28, 0.28 |
+| waiting for the first relay | 0.15, 0.17 | 0.14, 0.16 | 0.25, 0.42 |
+| waiting for shreds | 0.49, 0.96 | 0.50, 0.86 | 0.89, 2.74 |
+| computing; on disk | 0.02, 0.04; 0.02, 0.04 | 0.02, 0.04; 0.02, 0.04 | 0.02, 0.11; 0.02, 0.08 |
+| within those, waiting for a processor | 0.03, 0.20 | 0.04, 0.17 | 0.26, 1.30 |
+| beside those, sending | 0.06, 0.05 | 0.09, 0.08 | 0.06, 0.04 |
+| their machines: user code; kernel; stolen; idle, % | 29, 21; 29, 23; 8, 38; 34, 17 | 32, 27; 31, 26; 7, 28; 30, 19 | 46, 44; 31, 28; 5, 15; 17, 12 |
+
+The last were on machines that their hosts starved. Calm blocks on sound machines are at 1.2 to 1.3 times the limit.
+
+## The aims, and what stands in the way
+
+| aim | result | what stands in the way |
+| --- | --- | --- |
+| No block over 1.3 times the calm p95, in `machines-restart` | **Missed** by one block: 2.2 times, from 2.8. The next was 1.23. | Its producer shared a machine with 79 processes that had started a second before. Its save took 0.40 s, and the first word 0.81. A node that starts knows no rhythm to [pause](upkeep-gives-way.md) by. |
+| The same in `mass-faults` | **Missed:** 1.33 after the restart, from 1.9, and 1.5 after the heal, from 1.4. Two blocks during the faults had 1.3. | The gain at the heal among 2,000 nodes did not repeat. Pings for delegates and the polls that readiness needs do not pause; we did not profile this run. |
+| Returning nodes ready in 7 s on sound machines, and none late | Met: 6.9 and 5.9 s. | 5 s of it is the wait for silent peers. |
+| A confirmation within 20 s of a restart of all | Met: 13.4 s. The release took 29.9 s here. | |
+| A reader of the storm takes 0.65 of the CPU | **Missed:** [0.73 to 0.79](storm-roofline.md) without AVX-512, and 0.93 here, where both builds were short of CPU. | The cheaper verifier gains nothing with IFMA. There verifying is 14%, the first touch of memory 12%, and nothing else stands out. |
+| The storm keeps its promises, with a p95 of 1.5 s on sound machines | **Missed:** 2.65 s, and 710 nodes there lost over 1%. No block was late on them. | A node takes 88 ms a second, and the tunnels and the lab about a quarter more, of its 100. The pause for blocks leaves 17% idle. On starved machines far more blocks were late than with the release, 587 against 54; those machines differ from run to run, and we did not trace it. |
+| A trusted node takes a third of the CPU | Met [on one machine](trusted-summaries.md), with scripted callers: 0.29 at the median, and 0.41 at worst. Over all of `all-restart` the five took 0.54. | That run includes their start, and their relaying of blocks. |
+| Calm blocks are no slower, and upload 1.5 | No slower. The upload is **missed** in one run, with 1.58, and met in `all-restart`, with 1.50 over all. | Three calm blocks of twelve took 1.75, and the rest 1.36 to 1.53. Spare stripes waited for 11 blocks of 18. |
+
+### A start that ended too soon
+
+In `all-restart`, one node of 10,000 was ready 4.39 s after the answer that made its quorum, with one peer silent. The checker allows 5 s, less half a second of tolerance. [The simulator](cheap-meetings.md) had shown one such start too.
+The node's machine was starved, and its answers of that moment came in bursts 0.1 s apart. A node's clock stands still during a turn, so we suspect a turn of 0.6 s, and a wait that counted from its beginning. That is not confirmed.

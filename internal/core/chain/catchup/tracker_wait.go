@@ -56,6 +56,7 @@ func (tr *Tracker) reviewWait() (quorumFormed bool) {
 	case tr.phase() == log.Fetching && tr.quorum(tr.counts):
 		tr.formQuorum()
 		return true
+	case tr.phase() < log.Fetching && !tr.memory.RemembersOthers(): // its wait is for callers, and begins after the sampling
 	case !tr.quorum(complete):
 		s.wait = wait{}
 	case s.wait.quorum == nil:

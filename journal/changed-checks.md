@@ -18,6 +18,8 @@ This page has the rest.
 | `TestNodesLearnTheirUplinksWhateverTheyAreTold` | One of its about 30 nodes that are told ten times their uplink may end with a wrong estimate. It had passed by its seed: of twelve, five failed on `8cbbbde8` and three after the work on speed, all by such nodes. A marked test has the strict check. | Trace why they get no train that bounds them. |
 | `TestBackoff_CastsAreRefusedWhenMostRelaysAreFull` | It runs seven seeds in place of one, and three may lose votes if they count them. It had passed by its seed: of 60, 11 failed before a change to a start's wait and 10 after it. Without the backoff all seven fail. A marked test has the strict check. Not yet read by a second model. | [Trace those runs](bugs/full-uplinks-lose-accepted-votes.md#what-is-left). |
 | `TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce` | Its assertions and seed are the same, but its nodes no longer withdraw a queued handoff, which its set-up kept them from rerouting. Of 60 seeds at 66 nodes, none failed before that change and one after it. A marked test forces the case. Not yet read by a second model. | [Fix the bug](bugs/withdrawn-redirect-is-dropped.md) that it met. |
+| `TestAGuardWhoseBurstIsAFewStripesBreaksNoPromise` | It is unchanged, but passes at a burst of 60 by its seed: 31 of 96 fail on `9db42db7`, and 56 with [an earlier wait](cheap-meetings.md#a-new-network-keeps-the-later-wait) that was taken back. A marked test tries more seeds. | Trace why the first half second of a load matters. |
+| `TestADownlinkThatRecoversIsFilledWithinTwoSeconds` | It is unchanged, but passes by its four seeds: of 24, the block took over 2.4 s on ten at `9db42db7`, and on seven with that earlier wait. It takes about 0.4 s with no fall. A marked test tries more seeds. | Find the new rate in fewer trains. |
 | Blocks below a checkpoint | No test fails if `noteLostParents` strands them before a search has ended. | Add one. |
 
 ## Changed with the rule

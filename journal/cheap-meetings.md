@@ -61,6 +61,18 @@ Without a shortage of CPU, and without votes:
 The larger run took over an hour of CPU and 21 GB or more. **It had one violation, which is not traced.** One start of 10,000 ended 4.4 s after its quorum, with no recorded answer from a node that a peer had named.
 The two had a session, and no block was missing. So soon a start ends only if every row is complete. Either the record missed that answer, or the row was lost.
 
+## A new network keeps the later wait
+
+At first every node began its wait with the quorum. Three simulated tests then failed, whose load begins when the last node of a new network is ready. The network behind a flood filter was ready at 5.5 s in place of 5.75 s.
+
+| seeds that fail | `9db42db7` | with the earlier wait | and 250 ms of warm-up |
+| --- | --- | --- | --- |
+| a filter with a burst of 60 packets | 31 of 96 | 56 of 96 | 8 of 50 |
+| eight twins among 12 nodes: a block takes over 10 s | 0 of 96 | 4 of 96 | not run |
+
+So the filter's rate follows the moment at which the load begins, and the weakness itself is older. It is not traced, and nor are the twins' late blocks.
+A node that remembers nobody now begins its wait after the sampling, as before. Nodes that restart keep the earlier wait, and no run has tried them behind a filter.
+
 ## With the day's other changes
 
 The first scenario, on the main branch with [the later fix of the wait](bugs/fetch-uses-up-the-wait.md) and others' work:

@@ -24,6 +24,14 @@ func TestAGuardWhoseBurstIsAFewStripesBreaksNoPromise(t *testing.T) {
 	}
 }
 
+// About one seed in three fails.
+func TestAGuardWhoseBurstIsSixtyPacketsBreaksNoPromiseOnAnySeed(t *testing.T) {
+	knownbug.Expect(t, "breaks a promise")
+	for seed := 1; seed <= 24 && !t.Failed(); seed++ {
+		guarded(t, 7, seed, 60, 5000, "duration=30s").wantPromisesFrom(t, 0)
+	}
+}
+
 // The start's trains may trip it before any vote, and it is tripped again after a minute.
 func longBar(t *testing.T) lan { return guarded(t, 4, 1, 1000, 9500, "duration=81s") }
 

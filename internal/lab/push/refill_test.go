@@ -16,6 +16,12 @@ func TestADownlinkThatRecoversIsFilledWithinTwoSeconds(t *testing.T) {
 	wantRefill(t, 0, 4)
 }
 
+// About one seed in three is slower.
+func TestADownlinkThatRecoversIsFilledWithinTwoSecondsOnAnySeed(t *testing.T) {
+	knownbug.Expect(t, "after the recovery took")
+	wantRefill(t, 0, 24)
+}
+
 // About every other seed is slower.
 func TestALossyDownlinkThatRecoversIsFilledWithinTwoSeconds(t *testing.T) {
 	knownbug.Expect(t, "after the recovery took")

@@ -27,6 +27,8 @@ So a node that neither syncs nor lags first holds up the peer for that commit, f
 ## Cost
 
 Up to a mempool's worth of memory until that commit. Such a resend waits for it, so on a chain without empty blocks it waits for another transaction, and after 2 s the transactions that followed it overtake it.
+A tester (a model) showed that wait on real nodes, in 4 runs of 4, where `dfdd41a6` commits the resend about 2 s after the heal. It has no test: the test network's application hashes its height, so its chain is never idle.
+Left to try: a validator that keeps such an offer asks for a block.
 
 ## What is left
 

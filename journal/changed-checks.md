@@ -20,6 +20,7 @@ This page has the rest.
 | `TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce` | Its assertions and seed are the same, but its nodes no longer withdraw a queued handoff, which its set-up kept them from rerouting. Of 60 seeds at 66 nodes, none failed before that change and one after it. A marked test forces the case. Not yet read by a second model. | [Fix the bug](bugs/withdrawn-redirect-is-dropped.md) that it met. |
 | `TestAGuardWhoseBurstIsAFewStripesBreaksNoPromise` | It is unchanged, but passes at a burst of 60 by its seed: 31 of 96 fail on `9db42db7`, and 56 with [an earlier wait](cheap-meetings.md#a-new-network-keeps-the-later-wait) that was taken back. A marked test tries more seeds. | Trace why the first half second of a load matters. |
 | `TestADownlinkThatRecoversIsFilledWithinTwoSeconds` | It is unchanged, but passes by its four seeds: of 24, the block took over 2.4 s on ten at `9db42db7`, and on seven with that earlier wait. It takes about 0.4 s with no fall. A marked test tries more seeds. | Find the new rate in fewer trains. |
+| The open causes `unknown-address`, `udp-lost` and `members-gone` | Their seeds began to pass, though nothing had fixed them. The first two gained the same faults with more features, which still fail. For the third, about 90 such variants passed. It has a marked test of its own, which puts off the faults of `181002872` in small steps, and `501500131s` is no longer run. Not yet read by a second model. | Give each a test that does not rest on timing. |
 | Blocks below a checkpoint | No test fails if `noteLostParents` strands them before a search has ended. | Add one. |
 
 ## Changed with the rule

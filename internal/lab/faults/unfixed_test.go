@@ -1,10 +1,12 @@
 package faults_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
@@ -48,7 +50,7 @@ var openCauses = []struct {
 	{"slow-downlink", "92000053f 77300033f 501600072fm 99300677f 77300016f 72000645f 99300774f 5001109f", slow},
 	{"slow-holder", "210200f 50379f 25000314fs 17790fb 72000930f", slow},
 	{"slow-disk", "181001007", slow},
-	{"unknown-address", "501100477f", slow},
+	{"unknown-address", "501100477f 501100477fm 501100477fv 501100477fsx", slow},
 	{"holder-without-udp", "502100009vrlstxuw 502000084vrlstxu", slow},
 	{"one-relay", "501000950 504000157n 191001275", slow},
 	{"greedy-burst", "142000628f 3094f", slow},
@@ -57,9 +59,8 @@ var openCauses = []struct {
 	{"briefly-unready", "501004028 181100555f 401000005vrlstxu 171000858 91200058vrlstxu", []check.Rule{check.ReadyLate, check.VotesRefused}},
 	{"one-listener", "191200515vu 191200846v 191200515v 181200860v 181003433 181003613", []check.Rule{check.ReadyLate, check.VotesRefused}},
 	{"wrong-clocks", "191200245v 1086vrlu 91200073vrlstxu", []check.Rule{check.VotesRefused}},
-	{"udp-lost", "1027vrlu 1027vrltu", []check.Rule{check.VotesRefused}},
+	{"udp-lost", "1027vrlu 1027vrltu 1027vxu 1027vrxu", []check.Rule{check.VotesRefused}},
 	{"forgotten-hints", "191500041s 502000064vrlstxu", []check.Rule{check.ProducerBound, check.RelayMean}},
-	{"members-gone", "181002872 501500131s", mean},
 	{"only-relay", "501100315f 1061vrlu 502000238vrlstxu", mean},
 	{"relays-on-tcp", "401000042vrlstxu 401000077vrlstxu 502000018vrlstxu 82u 2013tu 9754u", mean},
 	{"called-by-tcp", "502000013vrlstxu", mean},
@@ -82,4 +83,21 @@ func TestOpenCauses(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Random faults meet this once in thousands of schedules, and timing decides whether those fail. So one of them runs with its faults put off by small steps.
+func TestRelaysKeepTheMeanThoughMostMembersHaveJustDied(t *testing.T) {
+	onlyIfLong(t)
+	var names []string
+	for step := range 72 {
+		names = append(names, fmt.Sprintf("181002872+%dms", 37*step/3))
+	}
+	someFail(t, names, func(r check.Rule) bool { return slices.Contains(mean, r) }, func(t *testing.T, name string) []check.Violation {
+		seed, delay, _ := strings.Cut(name, "+")
+		trial := named(seed)[0].draw()
+		for i := range trial.Plan.Faults {
+			trial.Plan.Faults[i].At += must(time.ParseDuration(delay))
+		}
+		return counted(run(t, trial))
+	})
 }

@@ -1036,3 +1036,4 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A node that was over 8 s behind fetched the votes in its own queue](counted-votes-fetched-again.md)
 - [A backlog of votes kept its memory for good](backlog-memory-kept.md)
 - [Voters back off after a heal, though their votes fit (open)](backoff-after-a-heal.md)
+- [A consumer's node fetched the same expired block again and again](consumer-fetches-a-version-again.md)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -152,5 +153,25 @@ func TestConsumer_ExpiredVersionsAreFetchedFromAnArchive(t *testing.T) {
 				t.Error("they were not kept for the consumer")
 			}
 		})
+	}
+}
+
+// A peer that has seen only part of a branch records a block in its middle as an end. The consumer's position does not name that one.
+func TestConsumer_AVersionThatItDoesNotKeepIsFetchedOnlyOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	archive, n := w.nodes[1], w.nodes[5]
+	st.Must(t, archive.Store.Consumers.Create("archive", nil))
+	st.Must(t, n.Store.Consumers.Create("app", nil))
+	headers := w.history(1, 47, 100)
+	w.spread(headers...)
+	st.Must(t, n.Store.Consumers.Ack("app", stream.End(n.Store)))
+	w.run(2 * untilPruned)
+
+	end, saves := headers[2], 0
+	n.Saved = func(*block.Header) { saves++ }
+	n.Store.LearnExpiredEnd(store.ExpiredEnd{Header: end, Rival: end, Top: 47, Until: 47}, false)
+	if w.run(3 * untilPruned); saves != 1 || n.holds(end) {
+		t.Errorf("the block was saved %d times, and is held: %v", saves, n.holds(end))
 	}
 }

@@ -24,7 +24,8 @@ type ConsumerVersions struct {
 	ground
 
 	searches log.Slot[consumerSearch]
-	seeking  []*log.Log // those with a lease
+	came     log.Slot[[]consumerWant] // those of a producer's wants whose blocks the node has held
+	seeking  []*log.Log               // those with a lease
 	turn     int
 }
 
@@ -33,6 +34,12 @@ type consumerSearch struct {
 	asker store.Asker
 	gone  []store.Position // since began
 	began env.Time
+}
+
+// consumerWant is a block that a consumer at a mark may lack.
+type consumerWant struct {
+	block store.Position
+	mark  position.Mark
 }
 
 // Seek renews the leases, and looks at the next producers. It runs each tick.
@@ -67,6 +74,7 @@ func (cv *ConsumerVersions) lease(l *log.Log, wanted []store.Position) bool {
 }
 
 // lacking returns the blocks that peers may have pruned, and that neither the node nor one of the named consumers has had.
+// A block is fetched once for a mark: pruning it shows that a stream from there would not hand it over.
 func (cv *ConsumerVersions) lacking(l *log.Log, names []string) (wanted []store.Position) {
 	st := cv.node.Store
 	ends, _ := st.EndsToTell(l.Key)
@@ -74,13 +82,19 @@ func (cv *ConsumerVersions) lacking(l *log.Log, names []string) (wanted []store.
 	if len(ends)+len(unlinked) == 0 {
 		return nil
 	}
-	want := func(p store.Position) {
-		if !slices.Contains(wanted, p) && st.FindHeader(l.Key, p.Seq, p.Hash) == nil && st.Leases.Overdue(l.Key, p.Seq) {
-			wanted = append(wanted, p)
-		}
-	}
+	came := cv.came.Of(l)
+	before := *came
+	*came = nil
 	for _, name := range names {
-		r := position.NewReader(st.Consumers.Mark(name, l.Key), st.History(l.Key), new(position.Memory))
+		mark := st.Consumers.Mark(name, l.Key)
+		want := func(p store.Position) {
+			if w := (consumerWant{p, mark}); st.FindHeader(l.Key, p.Seq, p.Hash) != nil || slices.Contains(before, w) {
+				*came = append(*came, w)
+			} else if !slices.Contains(wanted, p) && st.Leases.Overdue(l.Key, p.Seq) {
+				wanted = append(wanted, p)
+			}
+		}
+		r := position.NewReader(mark, st.History(l.Key), new(position.Memory))
 		for _, e := range ends {
 			_, missed := r.Missed(e.Header)
 			untold := !r.Settled(e.ID()) || r.Seq <= e.Until

@@ -192,6 +192,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 - [One accepted gap hid every later damaged sibling below it](accepted-gap-hides-later-damage.md)
 - [A consumer's node left a confirmed sibling on an archive](consumer-leaves-a-sibling-on-an-archive.md)
+- [A reader gets a gap for a damaged block that it has had (open)](gap-for-a-damaged-block-that-was-read.md)
 - [An unconfirmed replacement hid the gap of a confirmed block](pending-replacement-hides-a-gap.md)
 - [A returned primary skipped its standby's first confirmed blocks](returned-primary-skips-its-standbys-blocks.md)
 - [An expired sibling was a gap, though an archive had it](expired-sibling-is-a-false-gap.md)
@@ -330,6 +331,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Starts and readiness
 
+- [Peers that had pruned a number counted as holders of its sibling (open)](pruned-peers-count-as-holders-of-a-sibling.md)
 - [Partly open: one restart after a large scale-down hung](leavers-fill-the-memory.md)
 - [A node with a stale list said that it was catching up](stale-list-is-called-catching-up.md)
 - [A new node blamed an honest producer when a minority gave its backlog too low an age](backlog-with-too-low-an-age.md)

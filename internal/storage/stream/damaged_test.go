@@ -3,6 +3,7 @@ package stream_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -133,6 +134,23 @@ func TestDamagedVersion_IsAGapThoughThePositionIsVague(t *testing.T) {
 	expect(t, f, "")
 	s.Leases.SetVersionGone(st.After(fork[0]))
 	expect(t, f, "gap(a2-2)")
+}
+
+// The node is on an old disk, so no headers link the reader's position to the fork.
+func TestDamagedVersion_ThatTheReaderHasHadIsNoGap(t *testing.T) {
+	knownbug.Expect(t, "a gap for block 2")
+	own := signed(26)
+	sibling := st.Extend(st.After(own[0]), "sibling", 1)[0]
+	s := rotten(t, own[1], slices.Concat(own[:3], []store.Item{sibling}, own[24:])...)
+	f := stream.Follow(s, reached(t, append(slices.Clone(own), sibling)))
+	for range 2 {
+		for e, ok := f.Next(); ok; e, ok = f.Next() {
+			if e.Kind == stream.Gap {
+				t.Fatalf("the reader has had both versions, and gets a gap for block %d", e.Seq)
+			}
+		}
+		s.Leases.SetVersionGone(st.After(own[1]))
+	}
 }
 
 // A position names only 16 of them.

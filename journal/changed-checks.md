@@ -1,6 +1,6 @@
 # Checks that changed after `dfdd41a6`
 
-Testers (models) that wrote none of them read each changed test and checker. No test function was deleted, and no check of safety changed. Most changes are renames, or are stricter.
+Testers (models) that wrote none of them read each changed test and checker. Three tests that were newer than that release have been deleted or reversed with their code. Most changes are renames, or are stricter.
 This page has the rest.
 
 ## Looser, and still to be tightened
@@ -16,11 +16,15 @@ This page has the rest.
 | The model of random trees | Its peers always supply a damaged version, so it never meets that gap. Two later finds were there. | Let some searches fail. |
 | Schedules `9754u` and `2034` | Each is excused for the open bug that it meets by chance, and does not fail once that is cured. | Fix those bugs. |
 | `TestNodesLearnTheirUplinksWhateverTheyAreTold` | One of its about 30 nodes that are told ten times their uplink may end with a wrong estimate. It had passed by its seed: of twelve, five failed on `8cbbbde8` and three after the work on speed, all by such nodes. A marked test has the strict check. | Trace why they get no train that bounds them. |
-| `TestBackoff_CastsAreRefusedWhenMostRelaysAreFull` | It runs seven seeds in place of one, and three may lose votes if they count them. It had passed by its seed: of 60, 11 failed before a change to a start's wait and 10 after it. Without the backoff all seven fail. A marked test has the strict check. Not yet read by a second model. | [Trace those runs](bugs/full-uplinks-lose-accepted-votes.md#what-is-left). |
-| `TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce` | Its assertions and seed are the same, but its nodes no longer withdraw a queued handoff, which its set-up kept them from rerouting. Of 60 seeds at 66 nodes, none failed before that change and one after it. A marked test forces the case. Not yet read by a second model. | [Fix the bug](bugs/withdrawn-redirect-is-dropped.md) that it met. |
+| `TestBackoff_CastsAreRefusedWhenMostRelaysAreFull` | It runs seven seeds in place of one, and three may lose votes if they count them. It had passed by its seed: of 60, 11 failed before a change to a start's wait and 10 after it. Without the backoff all seven fail. A marked test has the strict check. | [Trace those runs](bugs/full-uplinks-lose-accepted-votes.md#what-is-left). |
+| `TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce` | Its assertions and seed are the same, but its nodes no longer withdraw a queued handoff, which its set-up kept them from rerouting. Of 60 seeds at 66 nodes, none failed before that change and one after it. A marked test forces the case. | [Fix the bug](bugs/withdrawn-redirect-is-dropped.md) that it met. |
 | `TestAGuardWhoseBurstIsAFewStripesBreaksNoPromise` | It is unchanged, but passes at a burst of 60 by its seed: 31 of 96 fail on `9db42db7`, and 56 with [an earlier wait](cheap-meetings.md#a-new-network-keeps-the-later-wait) that was taken back. A marked test tries more seeds. | Trace why the first half second of a load matters. |
 | `TestADownlinkThatRecoversIsFilledWithinTwoSeconds` | It is unchanged, but passes by its four seeds: of 24, the block took over 2.4 s on ten at `9db42db7`, and on seven with that earlier wait. It takes about 0.4 s with no fall. A marked test tries more seeds. | Find the new rate in fewer trains. |
-| The open causes `unknown-address`, `udp-lost` and `members-gone` | Their seeds began to pass, though nothing had fixed them. The first two gained the same faults with more features, which still fail. For the third, about 90 such variants passed. It has a marked test of its own, which puts off the faults of `181002872` in small steps, and `501500131s` is no longer run. Not yet read by a second model. | Give each a test that does not rest on timing. |
+| The open causes `unknown-address`, `udp-lost` and `members-gone` | Their seeds began to pass, though nothing had fixed them. The first two gained the same faults with more features, which still fail. For the third, about 90 such variants passed. It has a marked test of its own, which puts off the faults of `181002872` in small steps, and `501500131s` is no longer run. | Give each a test that does not rest on timing. |
+| The delivery schedules 156 and 200 | Each is skipped from one exact failure on, a false gap in 200, and nothing fails once that is cured. | Fix those bugs. |
+| `TestLostParent_ThatWasReplacedIsAGap` | Two cases that forbade a needless gap now demand it. A marked test forbids it for one of them, so both cannot pass. | [Tell the two histories apart.](bugs/pending-replacement-hides-a-gap.md) |
+| `TestRetry_AFirstTryOutlastsARestart` | It is marked again, and two tests of the reverted file are gone. | Keep a first try in a way that no backup carries. |
+| The stream's base64; an entry of the answers; the index's memory | Base64 is compared only below 600 bytes, where votes have up to 1,024. An entry may take 120 bytes, from 87. Only packed blocks are measured. | Compare longer votes, and measure young blocks too. |
 | Blocks below a checkpoint | No test fails if `noteLostParents` strands them before a search has ended. | Add one. |
 
 ## Changed with the rule

@@ -15,3 +15,12 @@ Two other rules were rejected. To end every seal that they deny would open a key
 A node that had the seal in its own lists, and has no trusted nodes, still has to be given a list in which the key has returned.
 
 **Test.** `TestSealEndsOnANodeThatMissedTheKeysReturn`. `TestSealStaysThatNoTrustedNodeHasStated` holds the other side.
+
+## Still open
+
+A tester (a model) found two more cases on real nodes. Neither has a test of its own yet.
+
+- Of three trusted nodes, one has been replaced and one is down. Only the two old ones may deny the seal, so a node that missed the return keeps it, and lacks confirmed blocks: in 6 runs of 6.
+  In three of them that outlasted the trusted node's return. `dfdd41a6` is right here, so the rule that only earlier trusted nodes count made this.
+  By the code, an agreed view that falls short asks nobody again. Left to try: keep asking the unheard nodes that could know the seal.
+- One lost disk among three lifts a seal without entries, if another was down while they stood.

@@ -24,3 +24,8 @@ So the acceptance script `replaced-lost-block-gives-a-false-gap` fails, and `Tes
 Left to try: a stored record that the node sought the parent in vain, while that was in the window and most contacts answered.
 
 **Test.** `TestLostParent_ThatWasReplacedIsAGap` failed before. It demands the gap in both orders, with the replacement held and pruned, and replaces a test that forbade it when the child came first. `TestLostParent_ThatAStandbyReplacedLaterIsAGap` has the late standby.
+
+## Wider than we thought
+
+A tester (a model) showed on real nodes that readers at the head get the needless gap too, if the producer was down for 100 minutes before it replaced its lost block. That ends every stream of the network until the gap is accepted. `dfdd41a6` gives none.
+`noteExpiredParent` goes by the later block's age since its publication, though the node has only just been given it. Left to try: go by how long that block has been in the network.

@@ -37,44 +37,44 @@ const (
 )
 
 // pool is the connections of one kind, in the order in which they came.
-type pool []*conn
+type pool []*Conn
 
-func (p *pool) remove(c *conn) {
+func (p *pool) remove(c *Conn) {
 	if i := slices.Index(*p, c); i >= 0 {
 		*p = slices.Delete(*p, i, i+1)
 	}
 }
 
 // admit moves a connection to a pool. If that is then too full, one of it is ended, which may be the same.
-func (s *Socket) admit(c *conn, kind poolKind) {
-	s.pools[c.pool].remove(c)
-	c.pool, s.pools[kind] = kind, append(s.pools[kind], c)
-	p := s.pools[kind]
-	var evicted *conn
+func (t *Table) admit(c *Conn, kind poolKind) {
+	t.pools[c.pool].remove(c)
+	c.pool, t.pools[kind] = kind, append(t.pools[kind], c)
+	p := t.pools[kind]
+	var evicted *Conn
 	switch {
-	case kind == strangers && len(p) > s.limits.Strangers:
+	case kind == strangers && len(p) > t.limits.Strangers:
 		evicted, _ = p.ofLargestSubnet() // it has had the longest to shake hands
-	case kind == callers && len(p) > s.limits.Callers:
+	case kind == callers && len(p) > t.limits.Callers:
 		_, evicted = p.unnamed().ofLargestSubnet() // so that a crowd cannot unseat those that were served before it came
-	case kind == dialed && len(p) > s.limits.Dialed:
-		evicted = slices.MinFunc(p[:len(p)-1], func(a, b *conn) int { return a.deadline().Compare(b.deadline()) })
+	case kind == dialed && len(p) > t.limits.Dialed:
+		evicted = slices.MinFunc(p[:len(p)-1], func(a, b *Conn) int { return a.deadline().Compare(b.deadline()) })
 	default:
 		return
 	}
-	s.stats.Evicted++
-	s.remove(evicted)
+	t.stats.Evicted++
+	t.Remove(evicted)
 }
 
 // unnamed returns the connections of peers whom the operator has not named, or all if there are none.
 func (p pool) unnamed() pool {
-	if others := slices.DeleteFunc(slices.Clone(p), func(c *conn) bool { return c.named }); len(others) > 0 {
+	if others := slices.DeleteFunc(slices.Clone(p), func(c *Conn) bool { return c.named }); len(others) > 0 {
 		return others
 	}
 	return p
 }
 
 // ofLargestSubnet returns the first and the last of the connections whose subnets have the most.
-func (p pool) ofLargestSubnet() (oldest, newest *conn) {
+func (p pool) ofLargestSubnet() (oldest, newest *Conn) {
 	counts, most := map[session.Subnet]int{}, 0
 	for _, c := range p {
 		counts[c.subnet]++

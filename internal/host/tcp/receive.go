@@ -58,28 +58,28 @@ func (s *Socket) post(d wire.Datagram) {
 }
 
 // receive reads a connection until it ends.
-func (s *Socket) receive(c *conn, link net.Conn) {
-	defer link.Close()
+func (s *Socket) receive(l *link, stream net.Conn) {
+	defer stream.Close()
 	var first [len(greeting)]byte
-	if _, err := io.ReadFull(link, first[:]); err != nil {
+	if _, err := io.ReadFull(stream, first[:]); err != nil {
 		return
 	}
 	wellFormed := string(first[:]) == greeting
 	for buffer, have := make([]byte, readSize), 0; wellFormed; {
-		n, err := link.Read(buffer[have:])
+		n, err := stream.Read(buffer[have:])
 		var rest []byte
-		if rest, wellFormed = s.deliver(c, buffer[:have+n]); err != nil {
+		if rest, wellFormed = s.deliver(l, buffer[:have+n]); err != nil {
 			return
 		}
 		have = copy(buffer, rest)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.stats.Malformed++
+	s.table.stats.Malformed++
 }
 
 // deliver posts the whole frames of some bytes, and returns what follows them.
-func (s *Socket) deliver(c *conn, b []byte) (rest []byte, wellFormed bool) {
+func (s *Socket) deliver(l *link, b []byte) (rest []byte, wellFormed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(b) >= lengthSize {
@@ -90,23 +90,23 @@ func (s *Socket) deliver(c *conn, b []byte) (rest []byte, wellFormed bool) {
 		if len(b) < lengthSize+size {
 			break
 		}
-		if !s.awaitRoom(c) {
+		if !s.awaitRoom(l) {
 			return nil, true // the next read fails
 		}
-		s.post(wire.Datagram{Addr: c.addr, TCP: true, Size: size, Bytes: b[lengthSize:][:size]})
-		c.heard, c.asked, c.patience = time.Now(), time.Time{}, helloPatience
-		c.mailed, b = c.mailed+size+mailOverhead, b[lengthSize+size:]
+		s.post(wire.Datagram{Addr: l.conn.Addr, TCP: true, Size: size, Bytes: b[lengthSize:][:size]})
+		s.table.Heard(time.Now(), l.conn)
+		l.mailed, b = l.mailed+size+mailOverhead, b[lengthSize+size:]
 	}
 	return b, true
 }
 
 // awaitRoom returns once a connection may add to the mail, or false if it has ended.
-func (s *Socket) awaitRoom(c *conn) bool {
-	for !c.removed && c.mailedAt == s.reads && (c.mailed >= connMail || c.mailed > 0 && s.mail.size() >= allMail) {
+func (s *Socket) awaitRoom(l *link) bool {
+	for !l.conn.removed && l.mailedAt == s.reads && (l.mailed >= connMail || l.mailed > 0 && s.mail.size() >= allMail) {
 		s.taken.Wait()
 	}
-	if c.mailedAt != s.reads {
-		c.mailed, c.mailedAt = 0, s.reads
+	if l.mailedAt != s.reads {
+		l.mailed, l.mailedAt = 0, s.reads
 	}
-	return !c.removed
+	return !l.conn.removed
 }

@@ -22,14 +22,11 @@ func (o *outflow) lately(now time.Time) float64 {
 
 func (o *outflow) add(now time.Time, bytes int) { o.bytes, o.at = o.lately(now)+float64(bytes), now }
 
-// RoomFor returns how many more bytes of pushes and repairs the connection with an address should be handed. It may be
-// negative. It may be called from any goroutine.
-func (s *Socket) RoomFor(addr netip.AddrPort) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c := s.conns[addr]
+// RoomFor returns how many more bytes of pushes and repairs the connection with an address should be handed. It may be negative.
+func (t *Table) RoomFor(now time.Time, addr netip.AddrPort) int {
+	c := t.conns[addr]
 	if c == nil {
 		return leastRoom
 	}
-	return max(leastRoom, int(c.outflow.lately(time.Now()))) - c.queue.blockBytes
+	return max(leastRoom, int(c.outflow.lately(now))) - c.queue.blockBytes
 }

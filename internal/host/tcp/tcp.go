@@ -4,6 +4,7 @@
 package tcp
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/net/netutil"
 
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -61,18 +63,17 @@ type Socket struct {
 	deaf   atomic.Bool
 
 	mu    sync.Mutex
-	conns map[netip.AddrPort]*conn
-	pools [poolKinds]pool
+	table *Table
 	mail  mail
 	// reads counts the times that mail was taken, which taken announces.
 	reads uint64
 	taken *sync.Cond
-	stats Stats
 }
 
 // Beside returns a Socket that takes over s. It dials when it has to, and takes calls after Serve.
 func Beside(s udp.Socket, network Network, limits Limits) *Socket {
-	t := &Socket{Socket: s, network: network, limits: limits, conns: map[netip.AddrPort]*conn{}}
+	t := &Socket{Socket: s, network: network, limits: limits}
+	t.table = NewTable(limits, t.dial, t.post)
 	t.life, t.end = context.WithCancel(context.Background())
 	t.taken = sync.NewCond(&t.mu)
 	return t
@@ -92,10 +93,10 @@ func (s *Socket) Serve() error {
 	})
 	s.routines.Go(func() {
 		for {
-			link, err := l.Accept()
+			stream, err := l.Accept()
 			switch {
 			case err == nil:
-				s.accept(link)
+				s.accept(stream)
 			case errors.Is(err, net.ErrClosed):
 				return
 			default:
@@ -119,6 +120,19 @@ func (s *Socket) Write(batch []wire.Datagram) {
 			s.Socket.Write(batch[:n])
 		}
 		batch = batch[n:]
+	}
+}
+
+func (s *Socket) enqueue(batch []wire.Datagram) {
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.life.Err() != nil {
+		return
+	}
+	for _, d := range batch {
+		d.Bytes, d.Size = bytes.Clone(d.Bytes), len(d.Bytes)
+		s.table.Enqueue(now, d, session.IsData(d.Bytes))
 	}
 }
 
@@ -153,9 +167,14 @@ func (s *Socket) Wait(limit, slack time.Duration) {
 func (s *Socket) Connections() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	stats := s.stats
-	stats.Accepted, stats.Dialed = len(s.pools[strangers])+len(s.pools[callers]), len(s.pools[dialed])
-	return stats
+	return s.table.Stats()
+}
+
+// RoomFor is that of Table. It may be called from any goroutine.
+func (s *Socket) RoomFor(addr netip.AddrPort) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.table.RoomFor(time.Now(), addr)
 }
 
 // Close gives what is queued a moment to leave, since that ends with the node's farewell.
@@ -165,9 +184,7 @@ func (s *Socket) Close() error {
 	}
 	s.mu.Lock()
 	s.end()
-	for _, c := range s.conns {
-		s.remove(c)
-	}
+	s.table.RemoveAll()
 	s.mu.Unlock()
 	s.routines.Wait()
 	return s.Socket.Close()
@@ -176,6 +193,6 @@ func (s *Socket) Close() error {
 func (s *Socket) flushing() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	writing := func(c *conn) bool { return c.writing }
-	return slices.ContainsFunc(s.pools[callers], writing) || slices.ContainsFunc(s.pools[dialed], writing)
+	writing := func(c *Conn) bool { return c.writing }
+	return slices.ContainsFunc(s.table.pools[callers], writing) || slices.ContainsFunc(s.table.pools[dialed], writing)
 }

@@ -39,6 +39,8 @@ var closeCalls = []string{
 	"3094f",
 	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.
 	"61000320f",
+	// A node loses UDP in a partition, with a few peers among many silent ones. It finds none of them by TCP for 10 s.
+	"3013fu",
 }
 
 // chanceFailures are like closeCalls, and may break only these rules. Each cause has a test that shows it whatever the timing.

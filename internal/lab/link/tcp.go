@@ -7,7 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// TCP is modelled as an ordered, reliable link. A loss costs a round trip, and holds up all that follows. There is no congestion
+// In a run of real processes, TCP is modelled as an ordered, reliable link. A loss costs a round trip, and holds up all that follows. There is no congestion
 // window, and no datagram overtakes another, so timings come from package fabric, which carries the kernel's own TCP.
 // Policers and blocks of UDP spare it. What a partition loses is lost, as with a connection that breaks.
 

@@ -98,6 +98,7 @@ func (h *host) carryOut(a plan.Action) {
 		h.crash()
 		h.disk.files.Revive()
 	case plan.CutPower:
+		h.off = true
 		h.crash()
 		h.disk.files.PowerLoss(h.chance("power loss"))
 	case plan.Pause, plan.Resume:
@@ -109,6 +110,9 @@ func (h *host) carryOut(a plan.Action) {
 		h.damage(func() { h.disk.files.Rot(h.chance("rot")) })
 	case plan.Unlink:
 		h.damage(h.deleteSegment)
+	}
+	if h.process != nil {
+		h.process.followPause()
 	}
 }
 
@@ -192,6 +196,9 @@ func (h *host) crash() {
 
 // stop forgets the process, and the application's connections to it.
 func (h *host) stop() {
+	if p := h.process; p != nil && p.tcp != nil {
+		p.tcp.Close()
+	}
 	h.process = nil
 	h.consumer.hangUp()
 	h.producer.hangUp()

@@ -17,9 +17,10 @@ const (
 
 // socket holds the datagrams that have passed the link, until the core reads them.
 type socket struct {
-	coming  line[packet]    // by the time at which they leave the downlink
-	waiting []entry[packet] // with the times at which they came
-	bytes   int             // of waiting, as the kernel counts them
+	coming   line[packet]    // by the time at which they leave the downlink
+	streamed line[packet]    // from TCP connections, which wait for room
+	waiting  []entry[packet] // with the times at which they came
+	bytes    int             // of waiting, as the kernel counts them
 
 	// read is the last turn that had datagrams. If it came soon after another, they wake nobody until deafUntil.
 	read, deafUntil time.Duration
@@ -34,7 +35,7 @@ func (s *socket) next() time.Duration {
 	if len(s.waiting) > 0 {
 		return 0
 	}
-	return max(s.deafUntil, min(s.coming.next(), env.Never-wakeCost)) + wakeCost
+	return max(s.deafUntil, min(s.coming.next(), s.streamed.next(), env.Never-wakeCost)) + wakeCost
 }
 
 // fill moves the datagrams that have come by now into the buffer. Nothing was read since the last
@@ -48,6 +49,9 @@ func (s *socket) fill(now time.Duration, paused bool) {
 		default:
 			s.waiting, s.bytes = append(s.waiting, p), s.bytes+size
 		}
+	}
+	for !paused && s.streamed.next() <= now && len(s.waiting) < maxWaiting {
+		s.waiting = append(s.waiting, s.streamed.pop())
 	}
 }
 

@@ -78,6 +78,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [trusted-list](trusted-list.md) | how nodes keep, compare and quote the trusted nodes' list of keys |
 | [key-state](key-state.md) | one stored state for a key that has left, in place of five records |
 | [sealed-keys](sealed-keys.md) | a key that leaves is open and then sealed; the trusted nodes' word on it; four attempts at room |
+| [seal-ends-on-evidence](seal-ends-on-evidence.md) | trusted nodes state that a sealed key has returned, and those that know nothing abstain |
 | [changes-of-producers](changes-of-producers.md) † | catching up across changes of the lists |
 | [removed-producers](removed-producers.md) † | where a removed producer's history ends |
 | [passed-blocks](passed-blocks.md) | passing a rejected block by its header; who fetches its body |

@@ -16,11 +16,13 @@ A node that had the seal in its own lists, and has no trusted nodes, still has t
 
 **Test.** `TestSealEndsOnANodeThatMissedTheKeysReturn`. `TestSealStaysThatNoTrustedNodeHasStated` holds the other side.
 
-## Still open
+## Two more cases
 
-A tester (a model) found two more cases on real nodes. Neither has a test of its own yet.
+A tester (a model) found them on real nodes. A seal now [ends on evidence of the return](../seal-ends-on-evidence.md), which replaces the rule above and mends both.
 
-- Of three trusted nodes, one has been replaced and one is down. Only the two old ones may deny the seal, so a node that missed the return keeps it, and lacks confirmed blocks: in 6 runs of 6.
-  In three of them that outlasted the trusted node's return. `dfdd41a6` is right here, so the rule that only earlier trusted nodes count made this.
-  By the code, an agreed view that falls short asks nobody again. Left to try: keep asking the unheard nodes that could know the seal.
-- One lost disk among three lifts a seal without entries, if another was down while they stood.
+- Of three trusted nodes, one had been replaced and one was down. Only the two old ones could deny the seal, so a node that had missed the return lacked confirmed blocks, at times until a restart (`one-new-and-one-down-trusted-node-keep-a-seal`). `dfdd41a6` was right.
+  The tests are `TestSealEndsThoughTrustedNodesChange` and `TestSealEndsOnceItsLastWitnessesAreBack`.
+- One lost disk among three lifted a seal without entries, if another had been down while they stood. A thief's block came (`one-lost-disk-lifts-a-seal`).
+  The tests are `TestSealOutlastsOneLostDiskAndOneAbsence`, `TestSealOutlastsTheOnlyTrustedNodesDisk` and `TestSealOutlastsAnEarlierReturn`.
+
+Each of those tests failed before.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -199,6 +200,90 @@ func TestAnOldListWithOtherTrustedNodesSealsNoReturnedKey(t *testing.T) {
 }
 
 func TestSealOutlastsTheOnlyTrustedNodesDisk(t *testing.T) {
-	knownbug.Expect(t, "the thief's block")
+	t.Parallel()
 	outlastSeal(t, trusting(4), func(w *world) { w.nodes[4].restart(memfs.New()) })
+}
+
+func TestSealOutlastsOneLostDiskAndOneAbsence(t *testing.T) {
+	t.Parallel()
+	outlastSeal(t, trusting(3, 4, 5), func(w *world) { w.nodes[4].restart(memfs.New()) })
+}
+
+// missReturn has node 1 down while a sealed key returns, signs the block that it gives back, and leaves. Nodes 2 to 4 are trusted.
+func missReturn(t *testing.T) (*world, *block.Header) {
+	w := newWorld(t, 8, 1)
+	end, producers := w.history(1, 3, 100)[2], w.network.Producers
+	trusting(2, 3, 4)(w)
+	w.setNetwork(w.nodes, sealingAt(end))
+	w.run(20 * time.Second)
+	w.nodes[1].kill()
+	running := slices.Concat(w.nodes[:1], w.nodes[2:])
+	w.setNetwork(running, func(n *network.Network) { n.Producers, n.Retired = producers, nil })
+	w.run(20 * time.Second)
+	missed := w.nodes[0].publish(100)
+	w.run(5 * time.Second)
+	w.setNetwork(running, removing)
+	w.run(10 * time.Second)
+	return w, missed
+}
+
+func TestSealEndsThoughTrustedNodesChange(t *testing.T) {
+	t.Parallel()
+	replace := func(w *world, listed ...int) {
+		w.nodes[listed[2]].restart(memfs.New())
+		trusting(listed...)(w)
+		w.run(20 * time.Second)
+	}
+	for name, change := range map[string]func(*world){
+		"one is new and one down": func(w *world) { replace(w, 2, 3, 5); w.nodes[2].kill() },
+		"one by one":              func(w *world) { replace(w, 3, 4, 5); replace(w, 4, 5, 6); replace(w, 5, 6, 7) },
+		"two at once":             func(w *world) { w.nodes[5].restart(memfs.New()); replace(w, 2, 5, 6) },
+		"all restart": func(w *world) {
+			for _, n := range w.nodes[2:5] {
+				n.restart(nil)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, missed := missReturn(t)
+			change(w)
+			w.nodes[1].restart(nil)
+			w.until(20*time.Second, "the node has the later block", func() bool { return w.nodes[1].holds(missed) })
+		})
+	}
+}
+
+func TestSealEndsOnceItsLastWitnessesAreBack(t *testing.T) {
+	t.Parallel()
+	w, missed := missReturn(t)
+	w.nodes[2].kill()
+	for _, n := range w.nodes[4:] {
+		n.restart(memfs.New())
+	}
+	trusting(2, 4, 5, 6, 7)(w)
+	w.run(20 * time.Second)
+	w.nodes[1].restart(nil)
+	w.run(time.Minute)
+	w.nodes[2].restart(nil)
+	w.until(20*time.Second, "the node has the later block", func() bool { return w.nodes[1].holds(missed) })
+}
+
+func TestSealOutlastsAnEarlierReturn(t *testing.T) {
+	t.Parallel()
+	w, end := missReturn(t)
+	former := *w.network
+	w.nodes[1].restart(nil)
+	w.setNetwork(w.nodes, func(n *network.Network) { n.Producers, n.Former = n.Former, nil })
+	w.run(20 * time.Second)
+	w.isolate(4, 5, 6, 7)
+	forged := w.extend(end, 1, w.nodes[4:])[0]
+	w.setNetwork(w.nodes[:4], sealingAt(end))
+	w.run(20 * time.Second)
+	w.setNetwork(w.nodes, func(n *network.Network) { *n = former })
+	w.nodes[3].restart(memfs.New())
+	w.isolate()
+	w.redial()
+	if w.run(time.Minute); w.nodes[1].holds(forged) || !w.nodes[3].holds(forged) {
+		t.Errorf("the sealed node holds the thief's block: %v; the one with a new disk: %v", w.nodes[1].holds(forged), w.nodes[3].holds(forged))
+	}
 }

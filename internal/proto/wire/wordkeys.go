@@ -88,6 +88,8 @@ type KeyState struct {
 	Key ident.Key
 	// Withdrawn takes back all that was said of the key, and Sealed says that the signer's own lists seal it.
 	Withdrawn, Sealed bool
+	// Returned says that the key has been a producer since the last seal that the signer knows of.
+	Returned bool
 	// OpenSeconds is how much longer the key stays open on the signer.
 	OpenSeconds uint32
 	Ends        []KeyEnd
@@ -95,7 +97,7 @@ type KeyState struct {
 
 // Sum returns a hash of the state. It leaves out OpenSeconds, which changes by itself.
 func (s *KeyState) Sum() uint64 {
-	return hash64(Marshal(&KeyState{Key: s.Key, Withdrawn: s.Withdrawn, Sealed: s.Sealed, Ends: s.Ends}))
+	return hash64(Marshal(&KeyState{Key: s.Key, Withdrawn: s.Withdrawn, Sealed: s.Sealed, Returned: s.Returned, Ends: s.Ends}))
 }
 
 // FactSum returns what one agreed fact adds to KeysWord.Agreed. It hashes a KeysWord of the first release that has nothing but that fact.
@@ -174,7 +176,7 @@ func codeKeyState(c *coder, s *KeyState) { s.code(c) }
 
 func (s *KeyState) code(c *coder) {
 	c.fixed(s.Key[:])
-	c.flags(&s.Withdrawn, &s.Sealed)
+	c.flags(&s.Withdrawn, &s.Sealed, &s.Returned)
 	varint(c, &s.OpenSeconds)
 	list(c, &s.Ends, func(c *coder, end *KeyEnd) {
 		varint(c, &end.Seq)

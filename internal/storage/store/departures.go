@@ -17,6 +17,8 @@ import (
 // There may be hundreds of thousands, most of them without a block.
 type departures struct {
 	byKey map[ident.Key]departure
+	// returned has the keys that have been producers since their last seals. It outlasts their entries.
+	returned map[ident.Key]bool
 	// former is the list that NoteLists last saw. notOnlyFormer has the keys that then had a state for another reason, and is nil before its first call.
 	former, notOnlyFormer []ident.Key
 	// unwritten has the revision of each entry that the journal lacks, or is to lose.
@@ -40,6 +42,8 @@ type storedDepartures struct {
 	Terms     []storedTerm      `json:"terms,omitempty"`
 	Ends      []network.Retired `json:"ends,omitempty"`
 	Witnesses [][]byte          `json:"witnesses,omitempty"`
+	// Returned has those of the keys that have returned. A snapshot has all such keys.
+	Returned []ident.Key `json:"returned,omitempty"`
 	// Names is what earlier releases read and write: for each time, the first eight bytes of the keys that are sealed then.
 	Names  map[time.Duration][]byte `json:"keys,omitempty"`
 	Agreed []network.Retired        `json:"agreed,omitzero"` // nil leaves it as it is
@@ -63,7 +67,23 @@ func (d *departures) set(key ident.Key, state departure) {
 	d.enter(key, state)
 }
 
+// setReturned notes a key's return, and that the journal lacks it.
+func (d *departures) setReturned(key ident.Key) {
+	d.set(key, d.byKey[key])
+	d.enterReturned(key)
+}
+
+func (d *departures) enterReturned(key ident.Key) {
+	if d.returned == nil {
+		d.returned = map[ident.Key]bool{}
+	}
+	d.returned[key] = true
+}
+
 func (d *departures) enter(key ident.Key, state departure) {
+	if state.sealedForGood() {
+		delete(d.returned, key)
+	}
 	if state.SealAt == 0 {
 		delete(d.byKey, key)
 		return
@@ -83,13 +103,19 @@ func (d *departures) stored(whole bool, clock time.Duration) *storedDepartures {
 		return nil
 	}
 	s := &storedDepartures{Paused: max(d.writtenPaused, d.paused-max(0, d.pausedTo-clock)), revision: d.revision}
-	keys, names := maps.Keys(d.unwritten), d.namesToWrite(whole)
+	keys, returned, names := maps.Keys(d.unwritten), maps.Keys(d.unwritten), d.namesToWrite(whole)
 	if whole {
-		keys = maps.Keys(d.byKey)
+		keys, returned = maps.Keys(d.byKey), maps.Keys(d.returned)
 	}
 	if whole || d.agreedUnwritten {
 		s.Agreed = append([]network.Retired{}, d.agreed...)
 	}
+	for key := range returned {
+		if d.returned[key] {
+			s.Returned = append(s.Returned, key)
+		}
+	}
+	slices.SortFunc(s.Returned, ident.Key.Compare)
 	places := map[term]int{}
 	for _, key := range slices.SortedFunc(keys, ident.Key.Compare) {
 		state := d.byKey[key]
@@ -128,6 +154,9 @@ func (d *departures) load(change heads) {
 			d.supersede(key)
 			whole[nameOf(key)] = true
 		}
+	}
+	for _, key := range s.Returned {
+		d.enterReturned(key)
 	}
 	for _, end := range s.Ends {
 		state := d.byKey[end.Key]

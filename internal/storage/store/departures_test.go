@@ -112,6 +112,24 @@ func TestASealKeepsItsEndsUntilItsKeyIsAProducer(t *testing.T) {
 	}
 }
 
+func TestAKeysReturnIsKeptUntilItsNextSeal(t *testing.T) {
+	alice, disk := []ident.Key{st.Alice}, memfs.New()
+	sealed := network.Network{Retired: []network.Retired{{Key: st.Alice, Sealed: true}}}
+	former := network.Network{Former: alice}
+	for i, step := range []struct {
+		lists    network.Network
+		returned bool
+	}{{former, false}, {network.Network{Producers: alice}, false}, {sealed, false}, {network.Network{Producers: alice}, false}, {former, true}, {sealed, false}, {former, false}} {
+		s := openAt(t, disk, 0)
+		s.NoteLists(&step.lists, func(ident.Key) bool { return false }, 0)
+		st.Must(t, s.SyncDepartures(0))
+		disk = disk.AfterPowerLoss(rand.New(rand.NewPCG(1, 0)))
+		if got := openAt(t, disk, 0).KeyState(st.Alice); got.Returned != step.returned {
+			t.Fatalf("after step %d the state is %+v", i, got)
+		}
+	}
+}
+
 // Earlier releases know a key that has left by its first eight bytes.
 func TestDeparturesByNameGoToTheirWholeKeys(t *testing.T) {
 	disk := memfs.New()

@@ -37,8 +37,10 @@ type KeyState struct {
 	Revocable bool
 	// Agreed says that most trusted nodes have stated the seal.
 	Agreed bool
-	// Trusted names the trusted nodes that were listed when the seal came, or have stated it since.
+	// Trusted names the trusted nodes that were listed when the seal came.
 	Trusted NodeTags
+	// Returned says that the key has been a producer since its last seal, here or by the word of most trusted nodes.
+	Returned bool
 }
 
 // NodeTags is the first bytes of some nodes' keys, in hex.
@@ -129,6 +131,9 @@ func (s *Store) NoteLists(n *network.Network, revocable func(ident.Key) bool, no
 				if known {
 					x.setDeparture(key, departure{})
 				}
+				if old.sealedForGood() {
+					d.setReturned(key)
+				}
 				return
 			}
 			if !known {
@@ -178,10 +183,12 @@ func (s *Store) KeyState(key ident.Key) KeyState {
 	if !left {
 		return KeyState{Phase: KeyListed, SealAt: env.Never}
 	}
-	return s.stateOf(&d)
+	state := s.stateOf(&d)
+	state.Returned = s.index.departures.returned[key]
+	return state
 }
 
-// EachKeyState calls each for the keys that have left, in no order. each must not call the store.
+// EachKeyState calls each for the keys that have left, in no order, and leaves out Returned. each must not call the store.
 func (s *Store) EachKeyState(each func(ident.Key, KeyState)) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -230,23 +237,22 @@ func (s *Store) SealBy(key ident.Key, by env.Time) {
 	}
 }
 
-// NoteSealAgreed notes that most trusted nodes state a key's seal, and which, if it has one that is not revocable.
-func (s *Store) NoteSealAgreed(key ident.Key, stating []ident.Key) {
+// NoteSealAgreed notes that most trusted nodes state a key's seal, if it has one that is not revocable.
+func (s *Store) NoteSealAgreed(key ident.Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	old := s.index.departures.byKey[key]
-	if !old.sealedForGood() {
-		return
+	if state := s.index.departures.byKey[key]; state.sealedForGood() && !state.Agreed {
+		state.Agreed = true
+		s.index.setDeparture(key, state)
 	}
-	next := old
-	next.Agreed = true
-	for _, node := range stating {
-		if !next.Trusted.Has(node) {
-			next.Trusted += NodeTags(tagOf(node))
-		}
-	}
-	if next.term != old.term {
-		s.index.setDeparture(key, next)
+}
+
+// NoteReturnAgreed notes that most trusted nodes state a key's return, unless it is sealed.
+func (s *Store) NoteReturnAgreed(key ident.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if d := &s.index.departures; !d.byKey[key].Sealed && !d.returned[key] {
+		d.setReturned(key)
 	}
 }
 

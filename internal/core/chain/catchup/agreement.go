@@ -127,7 +127,7 @@ func (ag *Agreement) Review() (startAgain bool) {
 			v.endComparison()
 			v.due = true
 		}
-		due := v.due || ag.Awaited() && !v.fresh && now-v.asked >= log.TickEvery || now-v.asked >= keysEvery && ag.polls(v)
+		due := v.due || ag.Awaited() && !v.fresh && now-v.asked >= log.TickEvery || now-v.asked >= keysEvery && (ag.polls(v) || ag.awaitsOnDispute(v))
 		if due && !v.inquiry.Open() && v.comparison == nil {
 			ag.ask(v)
 		}

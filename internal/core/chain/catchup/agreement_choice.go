@@ -200,6 +200,7 @@ func (ag *Agreement) stateOf(key ident.Key, state store.KeyState) wire.KeyState 
 	if s.Sealed {
 		return s
 	}
+	s.Returned = state.Returned
 	for _, h := range ag.node.Store.BranchEnds(key, wire.MaxKeyEnds-len(s.Ends)) {
 		s.Ends = append(s.Ends, wire.KeyEnd{Seq: h.Seq, Hash: h.Hash, Lineage: uint64(h.Lineage())})
 	}

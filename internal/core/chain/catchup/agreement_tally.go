@@ -21,6 +21,9 @@ type tally struct {
 	sum, listedSum uint64
 	// pending has the keys with a fact that the unheard nodes may yet decide.
 	pending map[ident.Key]bool
+	// disputed has the keys with a stored seal that nothing else upholds. The last of them became so at disputedSince.
+	disputed      map[ident.Key]bool
+	disputedSince env.Time
 	// stale has the keys that are to be counted again. With allStale, all are.
 	stale     map[ident.Key]bool
 	allStale  bool
@@ -35,7 +38,10 @@ type fact struct {
 }
 
 func newTally() tally {
-	return tally{facts: map[ident.Key][]fact{}, held: map[ident.Key][]network.Retired{}, pending: map[ident.Key]bool{}, stale: map[ident.Key]bool{}}
+	return tally{
+		facts: map[ident.Key][]fact{}, held: map[ident.Key][]network.Retired{},
+		pending: map[ident.Key]bool{}, disputed: map[ident.Key]bool{}, stale: map[ident.Key]bool{},
+	}
 }
 
 // factsOf leaves out the ends that no list could have, and repeats.
@@ -160,10 +166,7 @@ func (ag *Agreement) count() {
 	ag.stale, ag.countedAt = map[ident.Key]bool{}, ag.node.Now()
 	for key := range keys {
 		relisted = ag.countKey(key, heard) || relisted
-		if ag.missedReturn(key) {
-			ag.node.Store.LiftSeal(key)
-			relisted = true
-		}
+		relisted = ag.countReturn(key) || relisted
 	}
 	if ag.listedSum != listedSum {
 		ag.storeFacts()
@@ -176,7 +179,7 @@ func (ag *Agreement) count() {
 	for key := range keys {
 		ag.followSealTimes(key, heard)
 		if ag.agreesOnSeal(key) && !ag.OnlyQuoted(key) {
-			ag.node.Store.NoteSealAgreed(key, ag.statingSeal(key))
+			ag.node.Store.NoteSealAgreed(key)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ type view struct {
 	fresh  bool // a last part has come in the present or latest initial sync
 	// wholeAsOf is when the last whole answer was asked for.
 	wholeAsOf env.Time
+	// forgetsSeals says that the node runs dfdd41a6, whose seals end with their entries, and which states no returns.
+	forgetsSeals bool
 	// progressed is when a part before that one last changed a state. learned says that the part in hand has.
 	progressed env.Time
 	learned    bool
@@ -88,7 +91,7 @@ func (ag *Agreement) ask(v *view) {
 		}
 	}}
 	v.inquiry = askFor(ag, v, q, func(w *wire.KeysWord, _ *wire.Quote) {
-		answered = true
+		answered, v.forgetsSeals = true, w.Revision == 0
 		ag.compareSums(v, w)
 		switch {
 		case w.More && w.Revision > w.Through && (w.Run != v.query.Run || w.Revision-w.Through > maxPaged):
@@ -102,14 +105,14 @@ func (ag *Agreement) ask(v *view) {
 }
 
 // OnSummary takes the Keys of a listed node's summary for the answer to a routine question, if no state has changed.
-// It comes on that node's own session and is never quoted, so it needs no signature. But it may be from before a change of the lists.
+// It comes on that node's own session and is never quoted, so it needs no signature. But it may be from before a dispute.
 func (ag *Agreement) OnSummary(from ident.Key, keys []byte) {
 	var w wire.KeysWord
 	i := slices.IndexFunc(ag.views, func(v *view) bool { return v.key == from })
 	if i < 0 || wire.Unmarshal(keys, &w) != nil {
 		return
 	}
-	if v := ag.views[i]; v.whole && v.fresh && v.wholeAsOf >= ag.listsSince && !v.inquiry.Open() && v.query == (wire.KeysQuery{Run: w.Run, After: w.Through}) {
+	if v := ag.views[i]; v.whole && v.fresh && !ag.awaitsOnDispute(v) && !v.inquiry.Open() && v.query == (wire.KeysQuery{Run: w.Run, After: w.Through}) {
 		v.asked = ag.node.Now()
 		ag.compareSums(v, &w)
 		ag.renewSeals(v, w.SealsDate)
@@ -179,7 +182,9 @@ func (ag *Agreement) notePart(v *view) {
 
 // noteWhole follows the last part of an answer.
 func (ag *Agreement) noteWhole(v *view) {
-	ag.allStale = ag.allStale || !v.whole || !v.fresh
+	if ag.allStale = ag.allStale || !v.whole || !v.fresh; ag.awaitsOnDispute(v) {
+		maps.Copy(ag.stale, ag.disputed)
+	}
 	v.whole, v.fresh, v.learned, v.pages, v.wholeAsOf = true, true, false, 0, v.asked
 	if ag.allStale || len(ag.stale) > 0 {
 		ag.node.ReviewWithin(log.ReviewSoon)

@@ -19,13 +19,27 @@ Two rules tried to tell them apart by order, and testers (models) broke both:
 
 A child that is past the window also shows that its parent is, however fresh the replacement.
 
-**Cost.** [The false gap](returned-primary-skips-its-standbys-blocks.md#a-false-gap-that-the-fix-caused) is back, for a held replacement too: a reader that is over an hour behind is told of a parent that is lost indeed, but was never confirmed.
-So the acceptance script `replaced-lost-block-gives-a-false-gap` fails, and `TestLostParent_ThatNeverLeftItsProducerIsNoGap` is marked. A needless gap is better than a missing one.
-Left to try: a stored record that the node sought the parent in vain, while that was in the window and most contacts answered.
-
 **Test.** `TestLostParent_ThatWasReplacedIsAGap` failed before. It demands the gap in both orders, with the replacement held and pruned, and replaces a test that forbade it when the child came first. `TestLostParent_ThatAStandbyReplacedLaterIsAGap` has the late standby.
 
 ## Wider than we thought
 
 A tester (a model) showed on real nodes that readers at the head get the needless gap too, if the producer was down for 100 minutes before it replaced its lost block. That ends every stream of the network until the gap is accepted. `dfdd41a6` gives none.
 `noteExpiredParent` goes by the later block's age since its publication, though the node has only just been given it. Left to try: go by how long that block has been in the network.
+
+## The false gap that this brought back
+
+**Found by** testers (models): `replaced-lost-block-gives-a-false-gap` and `current-reader-gets-a-false-gap`. A reader that was over an hour behind was told of a parent that had [never left its producer](returned-primary-skips-its-standbys-blocks.md#a-false-gap-that-the-fix-caused). If the producer had been down for that long, every reader was. `dfdd41a6` gave no gap.
+
+**Cause.** The stream asked when it was too late to tell. Just after the replacement the peers can: one that has pruned nothing of a number still has every version that it saved.
+
+**Fix.** A node that holds a replacement beside a missing parent asks its witnesses for that number, with or without a stream. If enough list other versions, and none has the parent or has pruned the number, it stores that the parent never spread. Only that record excuses a parent.
+
+To go by the time at which the child reached the node was not built. It mends only the reader that is up to date, and a node that returns also gets the child of a confirmed, expired block just then.
+
+**Cost.** One List to each witness for such a parent, and up to 10 s before its gap. An answer to a List has one more flag, and the journal a list of up to 256 blocks. `dfdd41a6` ignores both. It does not say that it has pruned a number, so among such peers a late replacement can hide a gap, as it does on them.
+
+**Test.** `TestLostParent_ThatNeverLeftItsProducerIsNoGap` failed before. It replaces a marked test of the stream alone, whose input was that of a case which demands the gap. `TestLostParent_ThatPeersHavePrunedIsAGap` fails without the veto of one peer, and `TestLostParent_ThatComesLateIsNoLongerExcused` holds the record's end.
+
+## What is left
+
+A node that gets the child only after a peer has pruned the number has no record, and gives the gap (`TestLostParent_ThatNeverSpreadIsNoGapOnANodeThatWasAway`). Its peers drop their records with the child, so to ask for those would help only in the minutes between the two prunings.

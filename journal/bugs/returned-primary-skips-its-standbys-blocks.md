@@ -38,6 +38,6 @@ A stream that resumes after the child was pruned no longer knows the parent's ha
 
 The stream looked for a replacement only among held headers, and the acknowledgement had let the node prune it. A replacement that no block names leaves a record, so the stream now reads the records too. If one has the parent's own header, a node saved that block, and the gap stays.
 
-Its test, now `TestLostParent_ThatNeverLeftItsProducerIsNoGap`, failed before. `TestLostParent_ThatWasSavedBesideAPrunedReplacementIsAGap` guards the other side. No format changes. The cost is that a pruned replacement, like a held one, hides the loss of a parent that only other nodes saw. So this fix was [undone](pending-replacement-hides-a-gap.md), and the false gap is a known issue.
+Its test, now `TestLostParent_ThatNeverLeftItsProducerIsNoGap`, failed before. `TestLostParent_ThatWasSavedBesideAPrunedReplacementIsAGap` guards the other side. No format changes. The cost is that a pruned replacement, like a held one, hides the loss of a parent that only other nodes saw. So this fix was [undone](pending-replacement-hides-a-gap.md), and the node now asks its peers in time.
 
 A pruned replacement that another block names has no record. That gives no false gap, since the original's child then comes as a sibling (`TestLostParent_WhoseReplacementHasNoRecordIsNoGap`). One whose record 16 later ones have merged into a range was not tried.

@@ -26,6 +26,7 @@ type expired struct {
 
 // goneSibling returns the lowest number of an end that a lane is owed, once the peers have been asked for all and have not supplied it.
 func (f *Follower) goneSibling(l *lane) (seq uint64, gone bool) {
+	l.expired.owed = slices.DeleteFunc(l.expired.owed, f.store.Unspread)
 	if len(l.expired.owed) == 0 || len(l.expired.sought) > 0 {
 		return 0, false
 	}
@@ -157,7 +158,7 @@ func (x *expired) owe(p store.Position) {
 
 // noteExpiredParent comes before a lane takes a block. The branch that a key went on with has no record, so only its next
 // block shows that the reader has missed one. A parent inside the window is left to the node's own search.
-// A replacement excuses no parent: nothing shows whether that was confirmed. The end of a side branch is judged by its record.
+// Only the node's record that a parent never spread excuses it. The end of a side branch is judged by its record.
 func (f *Follower) noteExpiredParent(l *lane, child *block.Header) {
 	p := position.ParentOf(child)
 	onBranch := child.Seq > l.Seq || l.StillLacks(store.Position{Producer: child.Producer, Seq: child.Seq, Hash: child.Hash})
@@ -165,7 +166,7 @@ func (f *Follower) noteExpiredParent(l *lane, child *block.Header) {
 		return
 	}
 	overdue := f.store.Leases.Overdue(p.Producer, p.Seq) || f.store.Leases.Overdue(p.Producer, child.Seq)
-	if overdue && l.AvoidedParent(child) {
+	if overdue && l.AvoidedParent(child) && !f.store.Unspread(p) {
 		l.NoteLacking(p)
 		l.expired.owe(p)
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 	"github.com/larkcast/larkcast/internal/storage/stream"
@@ -78,19 +77,13 @@ func resumeAfterReplacement(t *testing.T, pruned, childFirst bool) *stream.Follo
 	return f
 }
 
-// The replacement may be a standby's, and the original confirmed, whichever the node has saved first.
+// The node has no record that the original never spread. So it may be confirmed, and the replacement a standby's, whichever was saved first.
 func TestLostParent_ThatWasReplacedIsAGap(t *testing.T) {
 	for _, pruned := range []bool{false, true} {
 		for _, childFirst := range []bool{false, true} {
 			expect(t, resumeAfterReplacement(t, pruned, childFirst), "gap(a7-7)")
 		}
 	}
-}
-
-// The original rotted on its producer, which had signed block 8 by then.
-func TestLostParent_ThatNeverLeftItsProducerIsNoGap(t *testing.T) {
-	knownbug.Expect(t, "gap(a7-7)")
-	expect(t, resumeAfterReplacement(t, true, true), "")
 }
 
 // A standby that was cut off has replaced block 7 long after block 8, which the node gets only past the window.

@@ -25,6 +25,7 @@ type Gaps struct {
 	saver    *Saver
 	bases    *Bases
 	endings  *Endings
+	unspread *Unspread
 	archives Archives
 	keeper   *Keeper
 	progress Progress
@@ -48,8 +49,8 @@ type Archives interface {
 }
 
 // newGaps returns a Gaps with no search.
-func newGaps(g ground, endings *Endings, wants *Wants, keeper *Keeper, bases *Bases, progress Progress, archives Archives) *Gaps {
-	gs := &Gaps{ground: g, endings: endings, wants: wants, saver: wants.saver, keeper: keeper, bases: bases, progress: progress, archives: archives}
+func newGaps(g ground, endings *Endings, wants *Wants, keeper *Keeper, bases *Bases, unspread *Unspread, progress Progress, archives Archives) *Gaps {
+	gs := &Gaps{ground: g, endings: endings, wants: wants, saver: wants.saver, keeper: keeper, bases: bases, unspread: unspread, progress: progress, archives: archives}
 	gs.searches, gs.passed.byNonce = map[*log.Log]*gapSearch{}, map[passedName]*passedSearch{}
 	return gs
 }

@@ -49,6 +49,7 @@ type Parts struct {
 	Consumers *ConsumerVersions
 	Keeper    *Keeper
 	Bases     *Bases
+	Unspread  *Unspread
 	Gaps      *Gaps
 	Forks     *ExpiredForks
 	Pursuer   *Pursuer
@@ -67,7 +68,8 @@ func New(c Config) (p Parts) {
 	p.Consumers = &ConsumerVersions{ground: g}
 	p.Keeper = newKeeper(g, p.Wants, c.Holds)
 	p.Bases = newBases(g, p.Endings, p.Wants, p.Keeper, c.Progress)
-	p.Gaps = newGaps(g, p.Endings, p.Wants, p.Keeper, p.Bases, c.Progress, c.Archives)
+	p.Unspread = &Unspread{ground: g}
+	p.Gaps = newGaps(g, p.Endings, p.Wants, p.Keeper, p.Bases, p.Unspread, c.Progress, c.Archives)
 	p.Forks = newExpiredForks(g, p.Wants)
 	p.Pursuer = newPursuer(g, p.Endings, p.Wants, p.Bases)
 	p.Records = newRecords(g, p.Endings, p.Wants, p.Bases)

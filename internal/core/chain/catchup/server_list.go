@@ -48,7 +48,7 @@ func (sr *Server) AnswerList(from *peer.Peer, m *wire.List) {
 			part.Expired = sr.expired(m)
 		}
 		if l := sr.logs.Find(m.Producer); l != nil && part.End {
-			part.Unsure = sr.wants.Promises(l, m)
+			part.Unsure, part.Pruned = sr.wants.Promises(l, m), len(m.Spans) > 0 && m.Spans[0].First < l.Base
 		}
 		messages, entries = append(messages, part), entries[n:]
 	}

@@ -65,7 +65,7 @@ func (gs *Gaps) ReviewVersions() {
 			return true // after a sleep, the answers are old
 		}
 		gs.node.ReviewWithin(log.ReviewEvery)
-		gone := gs.findsGone(v.log, &v.gapSearch) && v.read
+		gone := gs.findsGone(v.log, &v.gapSearch) && v.read && !gs.unspread.undecided(v.position())
 		if gone {
 			gs.node.Store.Leases.SetVersionGone(v.position())
 		}

@@ -1,0 +1,130 @@
+package chain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+// orphaned is a world whose key has four blocks. Its block 6 names an original that is replaced, and no node has any of those yet.
+type orphaned struct {
+	*world
+	reader                       *node
+	original, replacement, child *block.Header
+	bodies                       map[*block.Header][]byte
+}
+
+func newOrphaned(t *testing.T) *orphaned {
+	w := newWorld(t, 6, 1)
+	o := &orphaned{world: w, reader: w.nodes[5], bodies: map[*block.Header][]byte{}}
+	sign := func(after *block.Header, replaces bool) *block.Header {
+		body := w.body(100)
+		h := w.sign(0, after.Seq+1, after.Hash, body)
+		h.Parent, h.Replaces = after.Lineage(), replaces
+		h.Sig = crypto.Sign(keyOf(0), h.Signed(w.network.Name))
+		o.bodies[h] = body
+		return h
+	}
+	last := w.history(1, 4, 100)[3]
+	w.nodes[0].kill()
+	st.Must(t, o.reader.Store.Consumers.Create("app", nil))
+	o.original, o.replacement = sign(last, false), sign(last, true)
+	o.child = sign(o.original, false)
+	return o
+}
+
+func (o *orphaned) give(h *block.Header, nodes ...*node) {
+	for _, n := range nodes {
+		n.push(h, o.bodies[h])
+	}
+	o.run(5 * time.Second)
+}
+
+// readsAGap follows the key for a minute, in which the child must come.
+func (o *orphaned) readsAGap() bool {
+	var got []stream.Event
+	for f, i := stream.Follow(o.reader.Store, nil), 0; i < 60 && !slices.ContainsFunc(got, isGap); i++ {
+		got = append(got, events(f)...)
+		o.run(time.Second)
+	}
+	if !slices.ContainsFunc(got, func(e stream.Event) bool { return e.Header != nil && e.Header.SameBlock(o.child) }) {
+		o.t.Fatalf("the child does not come: %v", got)
+	}
+	return slices.ContainsFunc(got, isGap)
+}
+
+func TestLostParent_ThatNeverLeftItsProducerIsNoGap(t *testing.T) {
+	t.Parallel()
+	o := newOrphaned(t)
+	o.give(o.child, o.nodes[1:]...)
+	o.give(o.replacement, o.nodes[1:]...)
+	o.run(untilPruned)
+	o.reader.restart(nil)
+	if o.ready(o.reader); o.readsAGap() {
+		t.Error("a gap")
+	}
+}
+
+func TestLostParent_ThatNeverSpreadIsNoGapOnANodeThatWasAway(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a gap")
+	o := newOrphaned(t)
+	o.give(o.replacement, o.nodes[1:]...)
+	o.reader.kill()
+	o.run(window)
+	o.give(o.child, o.nodes[1:5]...)
+	o.run(untilPruned - window)
+	o.reader.restart(nil)
+	if o.ready(o.reader); o.readsAGap() {
+		t.Error("a gap")
+	}
+}
+
+func TestLostParent_ThatPeersHavePrunedIsAGap(t *testing.T) {
+	t.Parallel()
+	for name, others := range map[string]int{"most": 0, "one": 3} {
+		t.Run(name, func(t *testing.T) {
+			o := newOrphaned(t)
+			away, running := o.nodes[5-others:], o.nodes[1:5-others]
+			o.isolate(indexesOf(away)...)
+			o.give(o.replacement, away...)
+			for _, n := range away {
+				n.kill()
+			}
+			o.give(o.original, running...)
+			o.run(window)
+			o.give(o.child, running...)
+			o.run(untilPruned - window)
+			o.isolate()
+			for _, n := range away {
+				n.restart(nil)
+			}
+			if o.ready(away...); !o.readsAGap() {
+				t.Error("no gap")
+			}
+		})
+	}
+}
+
+func TestLostParent_ThatComesLateIsNoLongerExcused(t *testing.T) {
+	t.Parallel()
+	o := newOrphaned(t)
+	o.give(o.replacement, o.nodes[1:]...)
+	o.give(o.child, o.nodes[1:]...)
+	excused := o.reader.Store.Unspread(idOf(o.original))
+	if o.give(o.original, o.nodes[1:]...); !excused || o.reader.Store.Unspread(idOf(o.original)) {
+		t.Errorf("excused before it came: %v", excused)
+	}
+}
+
+func indexesOf(nodes []*node) (indexes []int) {
+	for _, n := range nodes {
+		indexes = append(indexes, n.index)
+	}
+	return indexes
+}

@@ -139,7 +139,7 @@ func (c *cluster) perform(a act) {
 		help, err := exec.Command(a.release, "node", "--help").Output()
 		must(err)
 		c.release, c.ancient = a.release, !bytes.Contains(help, []byte("port-mapping"))
-		c.sameWire = bytes.Contains(help, []byte("--trust-local-users")) // which came with wire.OldestRelease
+		c.sameWire = bytes.Contains(help, []byte("--transport")) // which came with wire.OldestRelease
 	}
 	c.build(cmp.Or(a.release, *binaryFlag), cmp.Or(a.nodes, *nodesFlag), a.nodes == 0)
 	if a.loaded == nil {

@@ -186,59 +186,18 @@ func TestAReplacedBlockThatReplicasHaveOnlyPassedIsNotConfirmedWithItsSuccessor(
 func TestAJoinerGetsWhatItAcceptsThoughItsContactsHavePassedIt(t *testing.T) {
 	t.Parallel()
 	for _, run := range []int{1, 3, 300} {
-		for _, released := range []bool{false, true} {
-			t.Run(fmt.Sprint(run, released), func(t *testing.T) {
-				t.Parallel()
-				w, bad, idle := passedWorld(t, 12, run)
-				joiner, keepers := idle[0], w.keepersOf(bad)
-				apart := func(a, b int) bool { return a == joiner.index && slices.Contains(keepers, w.nodes[b]) }
-				w.parted = func(a, b int) bool { return apart(a, b) || apart(b, a) }
-				w.seed = idle[1]
-				joiner.restart(memfs.New())
-				if released {
-					joiner.actAsReleased()
-				}
-				w.until(30*time.Second, "the joiner has the bodies", func() bool { return joiner.hasBodies(bad) })
-				joiner.wantRejected(false, bad...)
-				w.ready(joiner)
-			})
-		}
-	}
-}
-
-// actAsReleased has the node's peers take it for one of the oldest release.
-func (n *node) actAsReleased() {
-	for _, other := range n.world.nodes {
-		if p := other.peers[n.index]; p != nil {
-			p.Abilities = wire.Oldest()
-		}
-	}
-}
-
-func TestAHeadShowsAnEarlierReleaseNoPassedBlock(t *testing.T) {
-	t.Parallel()
-	w, bad, idle := passedWorld(t, 10, 3)
-	for _, n := range w.nodes[1:] {
-		if n != idle[0] && n != idle[1] {
-			n.kill()
-		}
-	}
-	heads := 0
-	idle[0].alter = func(m wire.Message) wire.Message {
-		if answer, ok := m.(*wire.Heads); ok && len(answer.Heads) > 0 {
-			if heads++; answer.Heads[0].Through > 0 || answer.Heads[0].LongHeld(bad[2].Seq) || !answer.Heads[0].Gapped {
-				t.Errorf("its head is %+v", answer.Heads[0])
-			}
-		}
-		if answer, ok := m.(*wire.Headers); ok && slices.ContainsFunc(answer.Entries, func(e wire.Entry) bool { return e.Header.Label == "bad" }) {
-			t.Error("it lists a passed block")
-		}
-		return m
-	}
-	idle[1].restart(memfs.New())
-	idle[1].actAsReleased()
-	if w.run(20 * time.Second); heads == 0 {
-		t.Error("it has sent no head")
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
+			t.Parallel()
+			w, bad, idle := passedWorld(t, 12, run)
+			joiner, keepers := idle[0], w.keepersOf(bad)
+			apart := func(a, b int) bool { return a == joiner.index && slices.Contains(keepers, w.nodes[b]) }
+			w.parted = func(a, b int) bool { return apart(a, b) || apart(b, a) }
+			w.seed = idle[1]
+			joiner.restart(memfs.New())
+			w.until(30*time.Second, "the joiner has the bodies", func() bool { return joiner.hasBodies(bad) })
+			joiner.wantRejected(false, bad...)
+			w.ready(joiner)
+		})
 	}
 }
 

@@ -142,13 +142,13 @@ func (d *Directory) announce(o *offer) {
 	})
 }
 
-// withdraw keeps searches from finding a service that the node has left. Holders of 977975b4 let the record expire.
+// withdraw keeps searches from finding a service that the node has left.
 func (d *Directory) withdraw(o *offer, closest []*peer.Peer) {
 	for _, p := range closest {
 		o.remember(p)
 	}
 	for _, p := range o.told {
-		if d.offerOf(o.service) == nil && p.Abilities.Reads(wire.TypeWithdraw) {
+		if d.offerOf(o.service) == nil {
 			d.Uplink.Send(p, wire.Control, &wire.Withdraw{Service: o.service})
 		}
 	}

@@ -32,8 +32,6 @@ var ErrNoSession = errors.New("there is no session with it, and a lookup did not
 type Path struct {
 	Key    ident.Key
 	Origin overlay.Origin
-	// Shares says that the peer has wire.SharedTopics.
-	Shares bool
 
 	peer *peer.Peer
 	out  outgoing
@@ -96,7 +94,7 @@ func New(c Config) *Tunnel {
 func (t *Tunnel) pathTo(p *peer.Peer) *Path {
 	path := t.paths.Of(p)
 	if path.peer == nil {
-		*path = Path{Key: p.Key, Origin: t.Overlay.OriginOf(p), Shares: p.Abilities.Has(wire.SharedTopics), peer: p}
+		*path = Path{Key: p.Key, Origin: t.Overlay.OriginOf(p), peer: p}
 	}
 	return path
 }

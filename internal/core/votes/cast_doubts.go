@@ -55,7 +55,7 @@ func (ds *doubts) ask(d *doubtedOwnBatch) {
 		return
 	}
 	d.samples = sample(o.env, d.votes)
-	if witness := pick(o.env, takers(o.members(), d.samples), []*peer.Peer{d.ownBatch.firstHop}, o.firstHops.witnessWeight); witness != nil {
+	if witness := pick(o.env, o.members(), []*peer.Peer{d.ownBatch.firstHop}, o.firstHops.witnessWeight); witness != nil {
 		o.out.send(witness, rankControl, o.window.wantsFor(d.samples, func(vote *wire.Vote) bool { return slices.Contains(d.samples, vote) })...)
 	}
 	o.env.After(grace, func() {

@@ -115,8 +115,8 @@ func (o *outbox) hand(p *ownBatch) {
 // A relay that is silent or lossy is chosen only if all peers are.
 func (cs *firstHops) choose(votes []*wire.Vote, again bool) *peer.Peer {
 	last := cs.outbox.votes[votes[0]].ownBatch // in which they failed to get out, or nil
-	relays := takers(cs.relay.router.Cell(ident.Subtree{}).Relays, votes)
-	if outlets := takers(cs.relay.interest.bridge.outlets, votes); len(outlets) > 0 {
+	relays := cs.relay.router.Cell(ident.Subtree{}).Relays
+	if outlets := cs.relay.interest.bridge.outlets; len(outlets) > 0 {
 		relays = outlets
 	} else if slices.ContainsFunc(cs.outbox.members(), cs.outbox.fit) {
 		relays = slices.DeleteFunc(relays, func(p *peer.Peer) bool { return !cs.outbox.fit(p) })
@@ -289,7 +289,7 @@ func (cs *firstHops) askWitnesses(p *ownBatch) {
 		among = cs.relay.relaySets.self.Bucket(0)
 	}
 	for range count {
-		witness := pick(cs.env, takers(cs.relay.table.Within(among), p.samples), p.asked, cs.witnessWeight)
+		witness := pick(cs.env, cs.relay.table.Within(among), p.asked, cs.witnessWeight)
 		if witness == nil || !witness.Usable(cs.env.Now()) {
 			return
 		}
@@ -413,7 +413,7 @@ func (r *repairs) audit(p *peer.Peer, tally *wire.VoteTally) {
 		slices.SortFunc(doubted, func(a, b *wire.Vote) int { return cmp.Compare(a.ShortID(), b.ShortID()) })
 		sought = append(sought, doubted[:min(len(doubted), samples)]...)
 	}
-	if sought = takenBy(p, sought); len(sought) == 0 || r.relay.load.strained() || !r.relay.downlinks.keepsUp(p) || r.relay.outbox.pressed() {
+	if len(sought) == 0 || r.relay.load.strained() || !r.relay.downlinks.keepsUp(p) || r.relay.outbox.pressed() {
 		return
 	}
 	asked := r.env.Now()

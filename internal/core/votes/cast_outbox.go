@@ -602,7 +602,7 @@ func (o *outbox) awaitReturn(votes []*wire.Vote) {
 // askForReceipt hands one member a second copy of votes that went to the neighbourhood, where nobody acks.
 // Its ack shows that they have left this node, and recovery does the rest.
 func (o *outbox) askForReceipt(votes []*wire.Vote) {
-	member := pick(o.env, takers(o.relay.interest.holders(), votes), nil, pollWeight)
+	member := pick(o.env, o.relay.interest.holders(), nil, pollWeight)
 	if member == nil {
 		o.retry(votes)
 		return
@@ -621,7 +621,7 @@ func (o *outbox) handToMembers(votes []*wire.Vote, again bool) (bytes int) {
 	for _, vote := range votes {
 		c := o.votes[vote]
 		c.ownBatch = nil
-		c.awaited = o.without(c, takers(members, []*wire.Vote{vote}))
+		c.awaited = o.without(c, members)
 	}
 	for _, member := range members {
 		lacking := slices.DeleteFunc(slices.Clone(votes), func(vote *wire.Vote) bool {
@@ -709,7 +709,7 @@ func (o *outbox) sendToGatherer(votes []*wire.Vote, again bool) bool {
 	}
 	gatherer := pick(o.env, o.relay.relaySets.gatherers().others, nil, route.Uplink)
 	now := o.env.Now()
-	if gatherer == nil || !takes(gatherer, votes) || o.nearness(gatherer, o.recent.value(now)) < 1 {
+	if gatherer == nil || o.nearness(gatherer, o.recent.value(now)) < 1 {
 		return false
 	}
 	o.gathered.add(now, 1)

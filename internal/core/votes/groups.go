@@ -18,7 +18,7 @@ const (
 	holdersEach = 4
 	// One reachable node in holdersByLot does too, so that nodes which claim to be fast cannot be the only ones.
 	holdersByLot = 12
-	// A node takes every vote for holdTerm after it has met a peer that knows of no other kind of node, or holders have failed it.
+	// A node takes every vote for holdTerm after holders have failed it.
 	holdTerm = time.Minute
 	// It takes a group for readerLinger after its last reader, by when that has been told of its losses.
 	readerLinger = retention + 2*Window
@@ -38,10 +38,10 @@ const (
 
 // interest keeps the last hop from bringing a node the votes that nothing on it reads.
 //
-// A holder takes every vote, as all nodes of the earlier release do. Any other node is narrow: it takes, verifies and recovers
+// A holder takes every vote. Any other node is narrow: it takes, verifies and recovers
 // only some groups. It still does every duty that it is handed.
 //
-// Invariant: a peer that has said nothing is a holder. So a lost message or an earlier release costs CPU, and no votes.
+// Invariant: a peer that has said nothing is a holder. So a lost message costs CPU, and no votes.
 type interest struct {
 	env    *env.Env
 	relay  *relay
@@ -138,14 +138,9 @@ func (i *interest) holders() []*peer.Peer {
 	return slices.DeleteFunc(slices.Clone(members), narrow)
 }
 
-func knowsGroups(p *peer.Peer) bool { return p.Abilities.Reads(wire.TypeVoteInterest) }
-
 // needed reports whether the node must be a holder, whatever its application reads.
 func (i *interest) needed() bool {
 	table, now := i.relay.table, i.env.Now()
-	if slices.ContainsFunc(table.Within(ident.Subtree{}), func(p *peer.Peer) bool { return !knowsGroups(p) }) {
-		i.holdUntil = now + holdTerm
-	}
 	if now < i.holdUntil || i.judges || i.trusted || table.BehindSentries() || len(table.Private()) > 0 || len(i.voters) > wire.MaxInterestVoters {
 		return true
 	}
@@ -261,7 +256,7 @@ func (i *interest) tellNeighbours() {
 }
 
 func (i *interest) tell(p *peer.Peer) {
-	if !p.Gone && knowsGroups(p) {
+	if !p.Gone {
 		i.relay.out.send(p, rankControl, i.message(p))
 	}
 }
@@ -295,15 +290,6 @@ func (i *interest) abandoned() {
 	if load := i.relay.load; i.window.narrow() && i.env.Lag() == 0 && !load.neighbourLag.Widespread() && !load.strained() {
 		i.helpUntil = i.env.Now() + holdTerm
 		i.timer.Within(0)
-	}
-}
-
-// asked notes a poll or a want.
-func (i *interest) asked(by *peer.Peer) {
-	if !knowsGroups(by) {
-		if i.holdUntil = i.env.Now() + holdTerm; i.window.narrow() {
-			i.review()
-		}
 	}
 }
 
@@ -373,7 +359,7 @@ func (i *interest) wanted(from *peer.Peer, votes []*wire.Vote) []*wire.Vote {
 
 // due returns those of some votes that a member is to be pushed.
 func (i *interest) due(p *peer.Peer, votes []*wire.Vote) []*wire.Vote {
-	known, votes := i.peers.Find(p), takenBy(p, votes)
+	known := i.peers.Find(p)
 	if known == nil || known.groups == wire.AllGroups || i.env.Now() < known.passingUntil {
 		return votes
 	}

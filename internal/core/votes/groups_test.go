@@ -313,30 +313,6 @@ func TestOneHoldersOwnLossesAreNotReportedToOthers(t *testing.T) {
 	}
 }
 
-func TestAGroupsReaderAmongNodesOfTheEarlierReleaseHoldsAllAndIsToldOfLosses(t *testing.T) {
-	t.Parallel()
-	w, narrow, _ := narrowWorld(t)
-	n := narrow[0]
-	for _, p := range n.Contacts {
-		p.Abilities = wire.Oldest()
-	}
-	w.run(2 * reviewPause)
-	cast := w.voteInGroups(Window, narrow[1])
-	w.run(tellingTime)
-	w.expect([]*node{n}, slices.Concat(cast[:]...), 1)
-	n.reports = slices.DeleteFunc(n.reports, func(l Loss) bool { return l.To < w.signed[cast[0][0]] })
-	expectNoReports(t, []*node{n})
-
-	w.part(w.nodes[:8])
-	cast = w.voteInGroups(retention, w.nodes[0], w.nodes[15])
-	w.run(retention)
-	w.part(nil)
-	w.run(tellingTime)
-	if n.toldOf(1).expectTold(cast[1]) == 0 {
-		t.Error("no vote was lost")
-	}
-}
-
 func TestAValidatorBehindSentriesReadsItsGroupAmongNarrowNodes(t *testing.T) {
 	t.Parallel()
 	w, narrow, _ := narrowWorld(t)

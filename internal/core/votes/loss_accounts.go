@@ -331,12 +331,12 @@ func (as *accounts) lasting(first, end uint64) wire.Groups {
 	return common
 }
 
-// nextHolder draws a holder that gives accounts, if it can another than the last few. It returns nil if there is none.
+// nextHolder draws a holder, if it can another than the last few. It returns nil if there is none.
 func (as *accounts) nextHolder() *peer.Peer {
-	able := slices.DeleteFunc(slices.Clone(as.interest.holders()), func(p *peer.Peer) bool { return !knowsGroups(p) })
-	holder := pick(as.env, able, as.asked, pollWeight)
+	holders := as.interest.holders()
+	holder := pick(as.env, holders, as.asked, pollWeight)
 	if holder == nil || !holder.Usable(as.env.Now()) {
-		holder, as.asked = pick(as.env, able, nil, pollWeight), nil
+		holder, as.asked = pick(as.env, holders, nil, pollWeight), nil
 	}
 	as.asked = env.AppendLatest(as.asked, holdersEach, holder)
 	return holder

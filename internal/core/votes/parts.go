@@ -26,30 +26,6 @@ const (
 	maxWrappings = 4
 )
 
-// readsParts reports whether a peer takes large votes.
-func readsParts(p *peer.Peer) bool { return p.Abilities.Reads(wire.TypeVotePart) }
-
-// takes reports whether a peer can be sent all of some votes.
-func takes(p *peer.Peer, votes []*wire.Vote) bool {
-	return readsParts(p) || !slices.ContainsFunc(votes, (*wire.Vote).Large)
-}
-
-// takenBy returns those of some votes that a peer can be sent.
-func takenBy(p *peer.Peer, votes []*wire.Vote) []*wire.Vote {
-	if takes(p, votes) {
-		return votes
-	}
-	return slices.DeleteFunc(slices.Clone(votes), (*wire.Vote).Large)
-}
-
-// takers returns those of some peers that can be sent all of some votes.
-func takers(peers []*peer.Peer, votes []*wire.Vote) []*peer.Peer {
-	if !slices.ContainsFunc(votes, (*wire.Vote).Large) {
-		return peers
-	}
-	return slices.DeleteFunc(slices.Clone(peers), func(p *peer.Peer) bool { return !readsParts(p) })
-}
-
 // joiner puts large votes together at each hop, and has a part that the link lost sent again. Beyond it a large vote is a vote
 // like any other: verified and judged before it is relayed, and counted once. See journal/votes-large.md.
 //
@@ -296,20 +272,4 @@ func (w *window) findLarge(ref wire.LargeRef) *wire.Vote {
 		return s.findByPrefix(ref.ID[:])
 	}
 	return nil
-}
-
-// shownTo returns a tally as a peer is to see it. One that takes no large votes would ask for them at every poll, so its slots leave
-// them out. The periods have them, and so it counts them as lost.
-func (w *window) shownTo(p *peer.Peer, tally *wire.VoteTally) *wire.VoteTally {
-	if readsParts(p) || w.narrow() {
-		return tally
-	}
-	shown := *tally
-	shown.Slots = slices.Clone(tally.Slots)
-	for i, sum := range shown.Slots {
-		if s := w.slot(tally.First + uint64(i)); s != nil && s.large.Count > 0 && tally.Groups == wire.AllGroups {
-			shown.Slots[i] = wire.SlotSum{Count: sum.Count - s.large.Count, Sum: sum.Sum - s.large.Sum}
-		}
-	}
-	return &shown
 }

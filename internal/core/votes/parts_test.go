@@ -262,28 +262,3 @@ func TestALargeVoteCountsOnceForItsVoterAndByItsSizeForTheNetwork(t *testing.T) 
 		t.Errorf("%d votes were accepted in 20 s, of which the capacity is 625", len(cast))
 	}
 }
-
-func TestNodesThatReadNoPartsAreSentNoneAndCountTheLoss(t *testing.T) {
-	for _, rate := range []int{20, 400} {
-		w := newWorld(t, 32, 1, largeVotes)
-		older, newer := w.nodes[:12], w.nodes[12:]
-		for _, n := range w.nodes {
-			for _, o := range older {
-				if n != o {
-					n.view[o].Abilities = wire.Oldest()
-				}
-			}
-		}
-		w.run(10 * time.Second)
-		cast := w.voteSized(newer, []int{128, 3400}, rate, 4*time.Second)
-		w.run(time.Minute)
-		large := slices.DeleteFunc(slices.Clone(cast), func(data string) bool { return len(data) <= MaxSize })
-		w.expect(newer, cast, 1)
-		w.expect(older, large, 0)
-		for _, n := range older {
-			if len(n.got) != len(cast)-len(large) || n.missed != len(large) {
-				t.Fatalf("an older node has %d votes, and was told of %d of %d", len(n.got), n.missed, len(large))
-			}
-		}
-	}
-}

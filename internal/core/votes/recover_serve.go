@@ -69,7 +69,7 @@ func (s *server) answerPoll(from *peer.Peer, poll *wire.VoteTally, end uint64) b
 		s.outbox.relay.interest.remind(from)
 		return false
 	}
-	tally := s.window.shownTo(from, s.window.answer(poll, end))
+	tally := s.window.answer(poll, end)
 	if tally.Generation = uint8(s.window.freeGeneration(0)); poll.Groups != wire.AllGroups {
 		tally.Load = s.outbox.relay.load.tell()
 	}
@@ -125,7 +125,7 @@ func (s *server) sendWanted(from *peer.Peer, w *wire.VoteWant) {
 		return
 	}
 	a := s.askers.Of(from)
-	wanted := takenBy(from, s.wanted(from, w))
+	wanted := s.wanted(from, w)
 	if !s.window.narrow() { // whose wants have no filters
 		s.outbox.relay.repairs.lacked(from, wanted)
 	}

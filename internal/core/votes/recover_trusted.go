@@ -45,7 +45,7 @@ func (r *recovery) pollTrusted(tally *wire.VoteTally) {
 		}
 		if r.intake.relay.interest.holds(p) && !slices.ContainsFunc(r.polls, func(open poll) bool { return open.peer == p }) {
 			t.due, r.polls = now+trustedPoll-idlePoll+p.Respite(), append(r.polls, poll{p, now}) // the next round may be an idlePoll later
-			r.out.send(p, rankControl, r.window.shownTo(p, tally))
+			r.out.send(p, rankControl, tally)
 		}
 	}
 }

@@ -141,7 +141,7 @@ func (x *express) serves(p *peer.Peer) bool {
 func (x *express) send(h hop, votes []*wire.Vote) {
 	out := x.relay.out
 	votes = slices.DeleteFunc(votes, func(vote *wire.Vote) bool { return h.depth == ident.MaxDepth && vote.Voter == h.to.Key })
-	if votes = takenBy(h.to, votes); h.depth == ident.MaxDepth {
+	if h.depth == ident.MaxDepth {
 		votes = x.relay.interest.due(h.to, votes)
 	}
 	if len(votes) == 0 {

@@ -98,7 +98,7 @@ func (h *handoffs) end(j *job) {
 func (j *job) Choose(tried []*peer.Peer) *peer.Peer {
 	h := j.all
 	if len(tried) == 0 {
-		return j.able(j.first, tried)
+		return j.first
 	}
 	last, now := tried[len(tried)-1], h.env.Now()
 	if j.own != nil && j.left > 0 {
@@ -128,19 +128,7 @@ func (j *job) Choose(tried []*peer.Peer) *peer.Peer {
 		return nil
 	}
 	h.env.Add("votes_rerouted", len(j.message.Votes))
-	return j.able(j.choose(tried), tried)
-}
-
-// able returns a delegate if it takes the job's votes, and else the next that does, or nil.
-func (j *job) able(p *peer.Peer, tried []*peer.Peer) *peer.Peer {
-	for p != nil && !takes(p, j.message.Votes) {
-		if j.choose == nil || slices.Contains(tried, p) {
-			return nil
-		}
-		tried = append(slices.Clip(tried), p)
-		p = j.choose(tried)
-	}
-	return p
+	return j.choose(tried)
 }
 
 // prolong gives a delegate that lacks parts of a handoff's vote more time, and reports whether it is owed them.

@@ -270,7 +270,7 @@ func (cs *spotChecks) handed(cell route.Cell, delegate *peer.Peer, votes []*wire
 		return
 	}
 	// Where votes are late or shed everywhere, a miss says nothing of the delegate.
-	if cs.env.Now() < cs.next.Get(delegate) || load.stretch() > 0 || load.shedding() || !takes(delegate, votes) {
+	if cs.env.Now() < cs.next.Get(delegate) || load.stretch() > 0 || load.shedding() {
 		return
 	}
 	c := &spotCheck{cell: cell, delegate: delegate, samples: sample(cs.env, votes), handed: slices.Clone(votes), asked: []*peer.Peer{delegate}}
@@ -305,7 +305,7 @@ func (cs *spotChecks) ask(c *spotCheck) {
 	wants := r.window.wantsFor(c.samples, func(vote *wire.Vote) bool { return slices.Contains(c.samples, vote) })
 	var wait time.Duration
 	for range count {
-		witness := pick(cs.env, takers(c.cell.Relays, c.samples), c.asked, r.outbox.firstHops.witnessWeight)
+		witness := pick(cs.env, c.cell.Relays, c.asked, r.outbox.firstHops.witnessWeight)
 		if witness == nil {
 			break
 		}

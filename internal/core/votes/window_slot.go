@@ -24,7 +24,6 @@ type slot struct {
 
 	bytes int
 	sum   wire.SlotSum // of the votes that are not withheld
-	large wire.SlotSum // of the large ones among those
 	whole wire.SlotSum // of all the votes
 	// byGroup is the parts of sum, or nil.
 	byGroup *groupSums
@@ -64,9 +63,6 @@ func (s *slot) add(v *wire.Vote) {
 // addToSum adds a vote so many times, modulo 2³².
 func (s *slot) addToSum(v *wire.Vote, times uint32) {
 	s.sum = wire.SlotSum{Count: s.sum.Count + times, Sum: s.sum.Sum + times*uint32(v.ShortID())}
-	if v.Large() {
-		s.large = wire.SlotSum{Count: s.large.Count + times, Sum: s.large.Sum + times*uint32(v.ShortID())}
-	}
 	if s.byGroup != nil {
 		s.byGroup.add(v, times)
 	}

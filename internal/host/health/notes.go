@@ -2,14 +2,11 @@ package health
 
 import (
 	"fmt"
-	"net/netip"
-	"slices"
 	"strings"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
 	"github.com/larkcast/larkcast/internal/host/udp"
-	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -182,34 +179,6 @@ func cpuShortage(lag float64, dropped func(cause string) uint64, overrun bool) s
 }
 
 func secondsAt(bytes uint64, mbit float64) float64 { return float64(bytes) / wire.Mbit / mbit }
-
-// upgradeNotes names a few of the peers that cannot read what the network file lets keys sign.
-func (n *Node) upgradeNotes() []Note {
-	var notes []Note
-	if n.Network.HeaderVersion == block.V3 || n.Network.MaxBlockBytes > network.DefaultMaxBlockBytes {
-		notes = n.outdatedNotes(func(a *wire.Abilities) bool { return a.Has(wire.WideBlocks) },
-			"the blocks that the network file's header_version or max_block_bytes allows, and will stop at the first. Upgrade them, and they catch up.")
-	}
-	if len(notes) == 0 && n.Network.MaxVoteBytes > network.DefaultMaxVoteBytes {
-		notes = n.outdatedNotes(func(a *wire.Abilities) bool { return a.Reads(wire.TypeVotePart) },
-			"the large votes that the network file's max_vote_bytes allows, and go without them. Upgrade them.")
-	}
-	return notes
-}
-
-func (n *Node) outdatedNotes(able func(*wire.Abilities) bool, what string) []Note {
-	var older []netip.AddrPort
-	for _, s := range n.Core.Overlay.Sessions() {
-		if !able(&s.Abilities) {
-			older = append(older, s.Addr)
-		}
-	}
-	if len(older) == 0 {
-		return nil
-	}
-	slices.SortFunc(older, netip.AddrPort.Compare)
-	return []Note{{"outdated_peer", fmt.Sprintf("%d peers, such as %v, cannot read %s", len(older), older[:min(len(older), 3)], what)}}
-}
 
 // peerNotes names what keeps the node from joining, or from being dialed.
 func peerNotes(s *overlay.Status, name string) (notes []Note) {

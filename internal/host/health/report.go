@@ -124,7 +124,7 @@ func (m *Monitor) Report() *Report {
 	r.Drops, r.Events = n.counts(&r.Driver)
 	r.Notes = slices.Concat(
 		diagnose(r, m.earlier(), r.Chain.Why), limitNotes(n.Core.Chain.Limited(), r.Store.Laggards),
-		producerNotes(&r.Chain), n.PublishNotes(&r.Chain.Status), peerNotes(&r.Overlay, n.Network.Name), n.upgradeNotes(), m.twinNotes(), n.retiredNotes(&r.Chain),
+		producerNotes(&r.Chain), n.PublishNotes(&r.Chain.Status), peerNotes(&r.Overlay, n.Network.Name), m.twinNotes(), n.retiredNotes(&r.Chain),
 		n.folderNotes(), roomNotes(n.Store.AwaitingRoom()), checkpointNotes(&r.Chain), n.positionNotes(r.Chain.Ready),
 	)
 	r.Notes = slices.Concat(r.Notes, judgeNotes(n.Judges), callNotes(r, m.earlier()), trustedNotes(r.Overlay.Trusted), hiddenTrustedNotes(&r.Overlay))

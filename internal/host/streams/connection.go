@@ -46,7 +46,7 @@ type connection struct {
 
 // adopt looks after a connection until it ends. The caller holds mu, and is one of running.
 func (h *Host) adopt(conn *quic.Conn, r *remote, service string) *connection {
-	c := &connection{Conn: conn, host: h, remote: r, meter: meterOf(conn.Context()), heard: time.Now(), pool: h.poolOf(service)}
+	c := &connection{Conn: conn, host: h, remote: r, meter: meterOf(conn.Context()), heard: time.Now(), pool: poolOf(service)}
 	if h.limits.open == nil {
 		h.limits.open = map[*quic.Conn]*connection{}
 	}

@@ -48,11 +48,7 @@ func (h *Host) Dial(ctx context.Context, peer ident.Key, service string) (*Strea
 	defer cancel()
 	to, name := target{peer, service}, ""
 	if h.apart(service) {
-		if r, err := h.reach(ctx, peer); err != nil {
-			return nil, err
-		} else if r.Shares {
-			to.service, name = sharedProtocol, service
-		}
+		to.service, name = sharedProtocol, service
 	}
 	for retried := false; ; retried = true {
 		a, reused, err := h.attemptFor(to)
@@ -86,7 +82,7 @@ func (h *Host) attemptFor(to target) (a *attempt, reused bool, err error) {
 	if a != nil && (a.connection == nil || a.connection.usable()) {
 		return a, a.connection != nil, nil
 	}
-	if a == nil && !h.makeRoom(h.poolOf(to.service)) {
+	if a == nil && !h.makeRoom(poolOf(to.service)) {
 		return nil, false, ErrTooMany
 	}
 	a = &attempt{done: make(chan struct{})}
@@ -99,7 +95,7 @@ func (h *Host) attemptFor(to target) (a *attempt, reused bool, err error) {
 func (h *Host) makeRoom(in pool) bool {
 	count, targets := 0, map[*connection]target{}
 	for to, a := range h.dialed {
-		if h.poolOf(to.service) == in {
+		if poolOf(to.service) == in {
 			if count++; a.connection != nil {
 				targets[a.connection] = to
 			}
@@ -137,7 +133,7 @@ func (h *Host) connect(a *attempt, to target) {
 	defer cancel()
 	began := time.Now()
 	r, conn, err := h.reachAndShake(ctx, a, to)
-	for errors.Is(err, errRefused) && h.poolOf(to.service) == ordinary && time.Since(began) < refusedWait {
+	for errors.Is(err, errRefused) && poolOf(to.service) == ordinary && time.Since(began) < refusedWait {
 		time.Sleep(refusedPause)
 		r, conn, err = h.reachAndShake(ctx, a, to)
 	}

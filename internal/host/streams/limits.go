@@ -42,7 +42,6 @@ const (
 var most = [...]struct{ dialed, idle, accepted, origin, peer int }{
 	ordinary: {maxDialed, maxDialed, maxAccepted, originAccepted, peerAccepted},
 	shared:   {2 * MaxApart, 4, 2 * MaxApart, 64, 2},
-	unshared: {2 * maxDialed, maxDialed, 4 * MaxApart, 256, 32},
 }
 
 // account is what one origin uses.

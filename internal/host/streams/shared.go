@@ -28,16 +28,12 @@ type pool uint8
 const (
 	ordinary pool = iota
 	shared
-	// unshared is for the services that are apart, with peers of 977975b4. Each has a connection of its own.
-	unshared
 )
 
 // poolOf returns the pool of the connections with an application protocol.
-func (h *Host) poolOf(protocol string) pool {
+func poolOf(protocol string) pool {
 	if protocol == sharedProtocol {
 		return shared
-	} else if h.apart(protocol) {
-		return unshared
 	}
 	return ordinary
 }

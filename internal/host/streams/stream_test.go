@@ -136,13 +136,6 @@ func TestASilentPeerIsNotCalledBusy(t *testing.T) {
 	})
 }
 
-// unshare has a node take another for one of 977975b4.
-func (n *node) unshare(t *testing.T, other *node) {
-	r, err := n.reach(t.Context(), other.mesh.Key)
-	must(t, err)
-	r.Shares = false
-}
-
 func TestServicesThatAreApartShareOneConnection(t *testing.T) {
 	pair(t, func(t *testing.T, a, b *node) {
 		a.config.Apart, b.config.Apart = "topic", "topic"
@@ -173,7 +166,6 @@ func TestServicesThatAreApartShareOneConnection(t *testing.T) {
 func TestServicesThatAreApartTakeNoPlacesFromOthers(t *testing.T) {
 	pair(t, func(t *testing.T, a, b *node) {
 		a.config.Apart, b.config.Apart = "topic", "topic"
-		a.unshare(t, b)
 		var dials sync.WaitGroup
 		for kind, count := range map[string]int{"topic": 16, "other": peerAccepted} {
 			for i := range count {
@@ -236,16 +228,20 @@ func TestAnExpectedServiceIsNotAnnouncedOnceItsListenerHasClosed(t *testing.T) {
 	})
 }
 
-// Topics dial like this when their connections keep ending, or a peer has left them and is still listed.
+// Topics dial like this when their connections keep ending.
 func TestARequestGetsThroughThoughTopicsUseUpTheOriginsHandshakes(t *testing.T) {
 	pair(t, func(t *testing.T, a, b *node) {
 		a.config.Apart = "topic"
-		a.unshare(t, b)
 		_, err := b.Listen("other")
 		must(t, err)
 		for i := range 4 {
 			for err = nil; !errors.Is(err, ErrPeerBusy); {
 				_, err = a.Dial(t.Context(), b.mesh.Key, "topic")
+				a.mu.Lock()
+				if d := a.dialed[target{b.mesh.Key, sharedProtocol}]; d != nil && d.connection != nil {
+					a.evict(d.connection)
+				}
+				a.mu.Unlock()
 			}
 			a.connect(t, b, fmt.Sprint("request", i))
 		}

@@ -223,7 +223,6 @@ func (t *Topic) awaitTurn(l *link) bool {
 func (t *Topic) compose(l *link) (b []byte) {
 	drain(l.wake)
 	if t.subscribed && !l.told {
-		b = frame{kind: kindReceipt}.appendTo(b) // or a peer of 977975b4 would count a post as read once it has written it
 		b, l.told = frame{kind: kindSubscribe}.appendTo(b), true
 	}
 	b = t.host.peers.appendList(b, l.conn.Peer())

@@ -4,21 +4,8 @@ package wire
 // message type of its own. A bit is never used twice.
 type Features uint32
 
-// SaltedPrints says that the node salts the fingerprints in a Digest, a List and their answers with the nonce. Every peer does.
-const SaltedPrints Features = 1 << 0
-
-// PassedBlocks says that the node knows of blocks that are passed by their headers: it reads Head.Passes, Entry.Passed and
-// List.Bodies, and asks for the bodies that it needs.
-const PassedBlocks Features = 1 << 1
-
-// WideBlocks says that the node takes headers of version 3, and blocks of up to 32 MiB.
-const WideBlocks Features = 1 << 2
-
-// ServesSibling says that the node takes a handoff for SiblingMembers.
-const ServesSibling Features = 1 << 3
-
-// SharedTopics says that the node takes the links of all topics on one connection.
-const SharedTopics Features = 1 << 7
+// released has the features of OldestRelease: salted prints, passed blocks, wide blocks, handoffs for a sibling, and shared topics.
+const released Features = 0x8f
 
 // Abilities is what a node understands. Each side of a handshake sends its own. It grows as a message does.
 type Abilities struct {
@@ -31,19 +18,19 @@ type Abilities struct {
 const AbilitiesSize = types/8 + 4
 
 // OldestRelease names the oldest release with which this one shares a network.
-const OldestRelease = "977975b4"
+const OldestRelease = "dfdd41a6"
 
 // Oldest returns the Abilities of OldestRelease. A peer that lacks one gets no session, so nothing else checks for them.
 func Oldest() Abilities {
 	return Abilities{
-		Types:    [...]byte{0, 0, 0xff, 0x1f, 0x7f, 0, 0xff, 0x01, 0xff, 0x7f, 0xff, 0x03, 0x3f, 0, 0x07, 0x07},
-		Features: SaltedPrints,
+		Types:    [...]byte{0x1e, 0, 0xff, 0x3f, 0x7f, 0, 0xff, 0xc1, 0xff, 0xff, 0xff, 0x7f, 0x3f, 0, 0x07, 0x0f},
+		Features: released,
 	}
 }
 
 // Own returns this release's Abilities.
 func Own() Abilities {
-	a := Abilities{Features: SaltedPrints | PassedBlocks | WideBlocks | ServesSibling | SharedTopics}
+	a := Abilities{Features: released}
 	for t, known := range blank {
 		if known != nil {
 			a.Types[t/8] |= 1 << (t % 8)

@@ -41,7 +41,7 @@ func (f *flight) siblingHelp(lastHop float64) help {
 	h := help{Cell: route.Cell{Subtree: sibling.Subtree}, busy: lastHop * float64(len(sibling.Relays)) / float64(1+len(own.Relays))}
 	for _, p := range sibling.Relays {
 		// One that is deeper does not have this neighbourhood in its table.
-		if p.Usable(now) && int(p.Depth) == depth && p.Abilities.Has(wire.ServesSibling) && p.Key != f.header.Producer {
+		if p.Usable(now) && int(p.Depth) == depth && p.Key != f.header.Producer {
 			h.Relays, h.uplinks = append(h.Relays, p), append(h.uplinks, f.believed(p)*f.reliance(p)*p.Promptness())
 		}
 	}

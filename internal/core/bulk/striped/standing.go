@@ -165,7 +165,7 @@ func (n *node) inquire() {
 func (n *node) inquireIn(cell route.Cell) *panel {
 	q := &panel{}
 	for range witnessesAsked {
-		w := n.witness(cell, func(p *peer.Peer) bool { return p.Abilities.Reads(wire.TypeInquiry) && !slices.Contains(q.awaited, p) })
+		w := n.witness(cell, func(p *peer.Peer) bool { return !slices.Contains(q.awaited, p) })
 		if w == nil {
 			break
 		}

@@ -13,9 +13,6 @@ import (
 // halves returns a rig in a network of two neighbourhoods, with the relays of its own and of the sibling.
 func halves() (r *rig, own, sibling []*peer.Peer) {
 	r = newRig(24, 1)
-	for _, p := range r.Contacts {
-		p.Abilities = wire.Own()
-	}
 	return r, slices.Clone(r.neighbours()), slices.Clone(r.Within(r.id.Bucket(0)))
 }
 
@@ -118,16 +115,15 @@ func TestALongPushThatComesShortIsToppedUpBeforeItsEnd(t *testing.T) {
 func TestAWeakNeighbourhoodHandsStripesToAStrongSiblingAndPushesThemIfThatFails(t *testing.T) {
 	b := newSample(0, 1_500_000, 3)
 	for name, c := range map[string]struct {
-		upKbit    uint32
-		abilities wire.Abilities
-		helps     bool
-	}{"strong": {1_000_000, wire.Own(), true}, "as weak": {20_000, wire.Own(), false}, "older": {1_000_000, wire.Oldest(), false}} {
+		upKbit uint32
+		helps  bool
+	}{"strong": {1_000_000, true}, "as weak": {20_000, false}} {
 		r, own, sibling := halves()
 		for _, p := range own {
 			p.UpKbit = 20_000
 		}
 		for _, p := range sibling {
-			p.UpKbit, p.Abilities = c.upKbit, c.abilities
+			p.UpKbit = c.upKbit
 		}
 		helped, pushed := 0, 0
 		r.onSend = func(to *peer.Peer, m wire.Message) {

@@ -337,9 +337,6 @@ func (gs *Gaps) CanAnswerSearch(from *peer.Peer, m *wire.List) bool {
 	if l != nil && len(m.Spans) == 1 && gs.awaitsDisk(l, m.Spans[0].First, m.Spans[0].Last) {
 		return false
 	}
-	if l != nil && len(m.Spans) == 1 && gs.wants.SeeksFor(l, from, m.Spans[0]) {
-		return false
-	}
 	if gs.node.IsPrivate(from) {
 		return gs.searchedFor(from, m)
 	}

@@ -29,17 +29,12 @@ func (sr *Server) OnDigest(from *peer.Peer, m *wire.Digest) {
 	}
 	reply.Trails, reply.NotSaving = sr.tracker.Trails(), sr.tracker.NotSaving()
 	reply.Unsure = m.WithinMillis != 0 && sr.node.Sync.Ready() && sr.memory.UnsureWithin(time.Duration(m.WithinMillis)*time.Millisecond)
-	sr.addHeads(reply, m, &from.Abilities, m.Nonce, wire.MaxMessage, func(l *log.Log) bool { return signsFor(from, m, l) })
+	sr.addHeads(reply, m, m.Nonce, wire.MaxMessage, func(l *log.Log) bool { return signsFor(from, m, l) })
 	sr.node.Answer(from, reply)
-	// A peer that is shown a hole for a passed block does not list it if it has the same hole. Only its head tells that it is owed the body.
-	holed := func(h wire.Head) bool { return h.Gapped && h.Through < sr.logs.Find(h.Producer).Through }
-	if !from.Abilities.Has(wire.PassedBlocks) && slices.ContainsFunc(reply.Heads, holed) {
-		sr.heads.OnHint(from)
-	}
 }
 
 // addHeads fills an answer of up to limit bytes. withTop picks the producers whose highest headers it has too.
-func (sr *Server) addHeads(reply *wire.Heads, m *wire.Digest, asker *wire.Abilities, salt uint32, limit int, withTop func(*log.Log) bool) {
+func (sr *Server) addHeads(reply *wire.Heads, m *wire.Digest, salt uint32, limit int, withTop func(*log.Log) bool) {
 	for i, sum := range sr.logs.SumsOf(m.Range, m.All, salt) {
 		if sum == m.Sums[i] {
 			continue
@@ -51,7 +46,7 @@ func (sr *Server) addHeads(reply *wire.Heads, m *wire.Digest, asker *wire.Abilit
 		}
 		for _, l := range within {
 			head := sr.pursuer.Head(l, salt)
-			sr.logs.ShowPassed(l, &head, asker, salt)
+			head.Passes = len(sr.node.Store.PassedBetween(l.Key, head.Base, head.Top, 1)) > 0
 			more.Heads = append(more.Heads, head)
 			if latest := sr.logs.Latest(l); latest != nil && withTop(l) {
 				more.Tops = append(more.Tops, *latest)
@@ -149,6 +144,6 @@ func (sr *Server) serveWord(r trust.Request) {
 		return
 	}
 	reply := &wire.Heads{Nonce: m.Nonce, Ready: sr.node.Sync.Ready()}
-	sr.addHeads(reply, &m, new(wire.Own()), m.Nonce, trust.MaxPayload, func(*log.Log) bool { return false })
+	sr.addHeads(reply, &m, m.Nonce, trust.MaxPayload, func(*log.Log) bool { return false })
 	r.Reply(wire.Marshal(reply))
 }

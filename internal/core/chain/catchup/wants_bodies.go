@@ -117,30 +117,12 @@ func (ws *Wants) NeedForReceipt(l *log.Log, passed iter.Seq[*block.Header], aske
 }
 
 // ListsPassed reports whether the answer to a peer's List names a passed block. If that peer is owed the body, it is fetched.
-// A peer of an earlier release would take the header for a claim, and asks only for blocks that it needs.
 func (ws *Wants) ListsPassed(l *log.Log, h *block.Header, to *peer.Peer, m *wire.List) bool {
-	switch {
-	case !to.Abilities.Has(wire.PassedBlocks):
-		ws.need(l, h, ownNeed, maxHops, to)
-	case !m.Bodies:
-		return true
-	case m.Hops > 0:
+	if m.Bodies && m.Hops > 0 {
 		ws.node.Env.Count("bodies_needed_by_peers")
 		ws.need(l, h, peersNeed, min(m.Hops, maxHops)-1, to)
 	}
-	return false
-}
-
-// SeeksFor has the bodies of the passed blocks in a span fetched for a peer of an earlier release. It reports whether any may yet come.
-func (ws *Wants) SeeksFor(l *log.Log, p *peer.Peer, span wire.Span) (pending bool) {
-	if p.Abilities.Has(wire.PassedBlocks) {
-		return false
-	}
-	for _, h := range ws.node.Store.PassedBetween(l.Key, span.First, span.Last, log.MaxEntries) {
-		n := ws.need(l, h, ownNeed, maxHops, p)
-		pending = pending || n == nil || !ws.inVain(n, log.StaleAfter)
-	}
-	return pending
+	return !m.Bodies
 }
 
 // takePassed follows a peer's listing a wanted block as one that it has passed, once it has its verdict. It reports whether the block may yet come.
@@ -170,9 +152,7 @@ func (ws *Wants) showUnsupplied(n *need, w *Want) {
 	n.shown = now
 	m := &wire.Headers{Producer: n.log.Name, Entries: []wire.Entry{{Header: *n.header, AgeMs: InMs(now - w.Born), DownMs: InMs(w.Downtime), Passed: true}}}
 	for _, p := range ws.node.Table.Private() {
-		if p.Abilities.Has(wire.PassedBlocks) {
-			ws.node.Uplink.Send(p, wire.Control, m)
-		}
+		ws.node.Uplink.Send(p, wire.Control, m)
 	}
 }
 

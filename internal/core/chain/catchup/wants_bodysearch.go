@@ -158,7 +158,7 @@ func (ws *Wants) searchRound(l *log.Log, s *bodySearch, lacking []*need) {
 		left = recruits
 	}
 	for _, p := range ws.node.Sample(slices.Concat(ws.node.Contacts(), ws.node.Table.Private()), firstAsked<<min(s.rounds, quickRounds), nil) {
-		recruited := left > 0 && p.Abilities.Has(wire.PassedBlocks) && !slices.Contains(passedOn[0].askers, p)
+		recruited := left > 0 && !slices.Contains(passedOn[0].askers, p)
 		if recruited {
 			ws.askForBodies(l, p, passedOn, hops)
 			left--

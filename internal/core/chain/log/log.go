@@ -266,27 +266,6 @@ func (ls *Set) Head(l *Log, salt uint32) wire.Head {
 	}
 }
 
-// ShowPassed fits a head to the blocks that the node has passed. A peer that knows of no such blocks takes every
-// number in it for a body, so it is shown a hole at the first.
-func (ls *Set) ShowPassed(l *Log, h *wire.Head, to *wire.Abilities, salt uint32) {
-	if to.Has(wire.PassedBlocks) {
-		h.Passes = len(ls.node.Store.PassedBetween(l.Key, h.Base, h.Top, 1)) > 0
-		return
-	}
-	hole := ls.node.Store.FirstWithoutBody(l.Key, h.Base)
-	if hole == 0 {
-		return
-	}
-	if hole <= h.Through {
-		h.Through, h.Start, h.Gapped, h.Edge = hole-1, min(h.Start, hole), true, 0
-		if h.Through >= h.Base {
-			h.Edge = ls.Fingerprint(l, h.Through).With(salt)
-		}
-	}
-	h.Settled = min(h.Settled, h.Through)
-	h.Counted, h.Above = h.Settled, 0
-}
-
 // InWindow reports whether a number is held, and inside the retention window by its age here.
 func (ls *Set) InWindow(l *Log, seq uint64) bool {
 	return slices.ContainsFunc(ls.node.Store.Headers(l.Key, seq), func(h *block.Header) bool {

@@ -14,7 +14,7 @@ import (
 // versions that agree in any fixed 32. So each question draws them from a hash with a salt of its own.
 type Print struct {
 	wide [16]byte
-	// plain is sent for a nonce of zero. It is also hashed into each log's state, so it cannot go while 977975b4 is a peer.
+	// plain is sent for a nonce of zero. It is also hashed into each log's state, so it cannot go while dfdd41a6 is a peer.
 	plain uint32
 }
 

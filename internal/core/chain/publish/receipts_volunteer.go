@@ -82,7 +82,7 @@ func (rc *Receipts) bodiesFrom(h *block.Header, base uint64) uint64 {
 }
 
 // lacksBodies reports whether a request needs bodies of passed blocks. The node then offers to fetch them, and does once it is picked.
-// An asker of an earlier release picks nobody, and is owed them. Nor does a trusted node wait, if no block is confirmed without its kind.
+// A trusted node does not wait for that, if no block is confirmed without its kind.
 func (rc *Receipts) lacksBodies(l *log.Log, h *block.Header, a *request) bool {
 	now, passed := rc.node.Now(), rc.passedBelow(l, h, a.confirm)
 	var first *block.Header
@@ -99,8 +99,7 @@ func (rc *Receipts) lacksBodies(l *log.Log, h *block.Header, a *request) bool {
 		return true
 	}
 	a.volunteerAt = now + log.TickEvery/2
-	indispensable := rc.node.Trust.SelfListed() && (rc.node.Network.TrustedConfirmations || a.signed != nil)
-	if indispensable || !a.from.Abilities.Reads(wire.TypeVolunteer) {
+	if rc.node.Trust.SelfListed() && (rc.node.Network.TrustedConfirmations || a.signed != nil) {
 		rc.wants.NeedForReceipt(l, passed, a.from)
 	} else if rc.node.Store.RoomForBody(first, 0) {
 		a.offered = true

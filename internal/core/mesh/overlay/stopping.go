@@ -10,9 +10,6 @@ const stoppingCopies = 3
 func (o *Overlay) SayStopping(send func(wire.Datagram)) {
 	for range stoppingCopies {
 		for _, c := range o.roster.items {
-			if !c.Abilities.Reads(wire.TypeStopping) {
-				continue
-			}
 			if d, ok := o.Seal(&c.Peer, &wire.Stopping{}, nil); ok {
 				send(d)
 			}

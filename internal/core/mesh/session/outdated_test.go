@@ -20,8 +20,13 @@ func belowOldest() (all []wire.Abilities) {
 			all = append(all, a)
 		}
 	}
-	oldest.Features &^= wire.SaltedPrints
-	return append(all, oldest)
+	for bit := wire.Features(1); bit != 0; bit <<= 1 {
+		if a := oldest; a.Has(bit) {
+			a.Features &^= bit
+			all = append(all, a)
+		}
+	}
+	return all
 }
 
 func TestAPeerThatLacksAnAbilityOfTheOldestReleaseIsRefused(t *testing.T) {

@@ -17,6 +17,8 @@ type Status struct {
 	Notes []Note `json:"notes"`
 	// Unconfirmed counts this node's own blocks that are pending.
 	Unconfirmed int `json:"unconfirmed"`
+	// ExcludedKeys counts the keys in notes of the code block_excluded, but for those that a seal ends at a named block.
+	ExcludedKeys int `json:"excluded_keys"`
 
 	// LagSeconds is how long the node has lately had to wait for a processor. It is 0 on a machine that keeps up.
 	LagSeconds float64 `json:"lag_seconds"`

@@ -34,7 +34,7 @@ func (n *Node) statusOf(r *health.Report) Status {
 		Version: version(), Network: n.network.Name, Key: n.key, Listen: n.addr.String(), Transport: Transport(r.Overlay.Transport),
 		Producer: r.Chain.Producer, Voter: n.network.IsVoter(n.key),
 		UptimeSeconds: r.UptimeSeconds, LagSeconds: r.LagSeconds,
-		Ready: r.Chain.Ready, Unconfirmed: r.Chain.Unconfirmed,
+		Ready: r.Chain.Ready, Unconfirmed: r.Chain.Unconfirmed, ExcludedKeys: r.ExcludedKeys,
 		Notes: []Note{}, Heads: []Head{}, Ends: []Retired{}, // never null in JSON
 		CatchUp: CatchUpStatus{BlocksLeft: r.Chain.BacklogBlocks, BlocksDone: r.CaughtUp},
 		Disk: DiskStatus{

@@ -23,6 +23,33 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "No peer answers {{ $labels.instance }}." }
 
+      - alert: LarkcastCutOff
+        expr: larkcast_note{code=~"minority|trusted_unreachable"} == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has lost most of its contacts or trusted nodes: {{ $labels.code }}." }
+
+      # Widen the range for a chain that may pause for two minutes.
+      - alert: LarkcastNoNewBlocks
+        expr: increase(larkcast_saved_blocks_total[2m]) == 0 and max without(producer) (larkcast_head_seq) > 0
+        for: 1m # a node that has just started has saved nothing yet
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} has had no new block for three minutes." }
+
+      # The note block_excluded counts through excluded_keys, which leaves out what a seal is meant to exclude.
+      - alert: LarkcastSkipsBlocks
+        expr: >
+          larkcast_note{code=~"blocks_held_back|checkpoint_unproven|consumer_astray|former_unlisted|old_position|position_ahead|too_many_versions"} == 1
+          or label_replace(larkcast_excluded_keys > 0, "code", "block_excluded", "", "")
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "Readers of {{ $labels.instance }} may go without blocks: {{ $labels.code }}." }
+
+      - alert: LarkcastPostsLost
+        expr: larkcast_note{code="no_subscriber"} == 1
+        labels: { severity: warning }
+        annotations: { summary: "Posts on a topic of {{ $labels.instance }} reach nobody." }
+
       - alert: LarkcastCannotSave
         expr: max without(code) (increase(larkcast_failed_saves_total[2m]) > 0 or larkcast_note{code=~"cannot_save|producer_over_share"} == 1)
         labels: { severity: critical }
@@ -75,7 +102,7 @@ groups:
         annotations: { summary: "{{ $labels.instance }} has used 90% of its disk limit." }
 
       - alert: LarkcastUnhealthy
-        expr: larkcast_note{code=~"behind|block_excluded|block_stranded|block_withheld|blocks_evicted|body_missing|clock|duplicate_key|few_peers|few_trusted|former_unlisted|judge_failing|key_awaits_trusted|key_held|lost_block|network_file|no_subscriber|no_vote_holder|outdated_peer|own_block_rejected|producer_over_rate|producer_unlisted|sentry_refuses|signer_failing|slow_disk|slow_judge|slow_signer|slow_uplink|too_many_versions|trusted_list_full|trusted_unreachable|trusted_wrong_key|votes_missed|votes_shed|votes_unspread"} == 1
+        expr: larkcast_note{code=~"behind|block_deferred|block_rejected|block_stranded|block_withheld|blocks_evicted|body_missing|clock|damaged_file|duplicate_key|few_peers|few_trusted|judge_failing|key_awaits_trusted|key_held|lost_block|network_file|no_vote_holder|outdated_peer|own_block_rejected|producer_over_rate|producer_unlisted|sentry_refuses|signer_failing|slow_disk|slow_judge|slow_signer|slow_uplink|stream_needs_room|trusted_list_full|trusted_wrong_key|votes_missed|votes_shed|votes_unspread"} == 1
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} reports {{ $labels.code }}." }

@@ -95,3 +95,41 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, code: no_vote_holder, severity: warning }
             exp_annotations: { summary: "a reports no_vote_holder." }
+
+  - name: a has a thief's blocks beyond a seal, b lacks those of a key that was retired too early, and c is cut off
+    interval: 30s
+    input_series:
+      - { series: 'larkcast_note{instance="a", code="block_excluded"}', values: "1x20" }
+      - { series: 'larkcast_note{instance="a", code="producer_sealed"}', values: "1x20" }
+      - { series: 'larkcast_excluded_keys{instance="a"}', values: "0x20" }
+      - { series: 'larkcast_note{instance="b", code="block_excluded"}', values: "1x20" }
+      - { series: 'larkcast_excluded_keys{instance="b"}', values: "1x20" }
+      - { series: 'larkcast_note{instance="c", code="minority"}', values: "1x20" }
+    alert_rule_test:
+      - { eval_time: 8m, alertname: LarkcastUnhealthy }
+      - eval_time: 2m
+        alertname: LarkcastSkipsBlocks
+        exp_alerts:
+          - exp_labels: { instance: b, code: block_excluded, severity: warning }
+            exp_annotations: { summary: "Readers of b may go without blocks: block_excluded." }
+      - eval_time: 1m
+        alertname: LarkcastCutOff
+        exp_alerts:
+          - exp_labels: { instance: c, code: minority, severity: warning }
+            exp_annotations: { summary: "c has lost most of its contacts or trusted nodes: minority." }
+
+  - name: the chain of a stops, that of b goes on, and that of c has not begun
+    interval: 30s
+    input_series:
+      - { series: 'larkcast_saved_blocks_total{instance="a"}', values: "0+10x4 40x15" }
+      - { series: 'larkcast_head_seq{instance="a", producer="p"}', values: "0+10x4 40x15" }
+      - { series: 'larkcast_saved_blocks_total{instance="b"}', values: "0+10x20" }
+      - { series: 'larkcast_head_seq{instance="b", producer="p"}', values: "0+10x20" }
+      - { series: 'larkcast_saved_blocks_total{instance="c"}', values: "0x20" }
+      - { series: 'larkcast_head_seq{instance="c", producer="p"}', values: "0x20" }
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: LarkcastNoNewBlocks
+        exp_alerts:
+          - exp_labels: { instance: a, severity: critical }
+            exp_annotations: { summary: "a has had no new block for three minutes." }

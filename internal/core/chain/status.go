@@ -22,6 +22,8 @@ const (
 type Status struct {
 	Ready bool
 	Why   catchup.Reason // empty when ready
+	// InMinority says that the node may be cut off from most of the network.
+	InMinority bool
 
 	// BacklogBlocks counts the blocks known to be missing, and BacklogBytes estimates their size.
 	BacklogBlocks, BacklogBytes uint64
@@ -68,7 +70,7 @@ func (c *Chain) Status() Status {
 		Why: c.catchup.Tracker.Why(), Rate: c.node.Bulk.PullRate(), Fetched: c.catchup.Saver.Fetched(),
 		Unlisted: c.heads.UnlistedKeys(), Declined: c.catchup.Wants.Declined(),
 	}
-	s.Ready = s.Why == ""
+	s.Ready, s.InMinority = s.Why == "", c.memory.InMinority()
 	s.Excluded, s.Departed, s.Capped = c.catchup.Endings.Exclusions(), c.heads.DepartedKeys(), c.logs.Capped()
 	s.Overruled, s.Evicted, s.Unsupplied = c.catchup.Agreement.Overruled(), c.catchup.Endings.Evictions(), c.catchup.Wants.Unsupplied()
 	s.Omitted = c.catchup.Agreement.Omitted()

@@ -82,6 +82,21 @@ func exclusionNote(e chain.Exclusion) Note {
 		"That key is no longer a producer here, and the node takes %s. %s", h.Seq, h.Producer, h.Hash, network.EndAt(h).Lineage, taken, Including)}
 }
 
+// excludedKeys counts the keys whose exclusions the operator has not asked for. A seal at a named end does ask, while it stands
+// in the node's own lists or by the trusted nodes' word.
+func (n Node) excludedKeys(exclusions []chain.Exclusion) int {
+	keys := map[ident.Key]bool{}
+	for _, e := range exclusions {
+		key := e.Header.Producer
+		state := n.Store.KeyState(key)
+		stands := state.Agreed || slices.ContainsFunc(n.Network.Retired, func(r network.Retired) bool { return r.Key == key && r.Sealed })
+		if named := len(state.Ends) > 0 && state.Ends[0].Seq > 0; !stands || !named || e.MissingEnd != nil {
+			keys[key] = true
+		}
+	}
+	return len(keys)
+}
+
 // PublishNotes says what keeps this node's blocks from being confirmed.
 func (n Node) PublishNotes(s *publish.Status) (notes []Note) {
 	table := n.Core.Overlay.Status()

@@ -116,9 +116,11 @@ func diagnose(s, earlier *Report, why chain.Reason) (notes []Note) {
 		notes = append(notes, UnreadyNote(why))
 	} else {
 		note(alone, "alone", "No other node is in touch, so new blocks stay on this disk until one is.")
+		note(s.Chain.InMinority && !alone, "minority", "Most of this node's contacts have fallen silent, and had not said that they would stop. "+
+			"It may be on the small side of a partition, and lack the other side's blocks and votes. Check the links to them.")
 	}
 	note(s.Overlay.Transport == wire.TCP && (why == chain.NoQuorum || why == chain.NoPeers), "tcp_unanswered",
-		"Over TCP this node reaches only peers that have upgraded and have that port open. It needs most of the reachable nodes, most of the trusted ones, or sentries.")
+		"Over TCP this node reaches only peers that have that port open. It needs most of the reachable nodes, most of the trusted ones, or sentries.")
 	note(s.Store.Err != nil, "cannot_save", "Blocks cannot be saved: %s.", s.Store.Err)
 	note(s.Store.Err == nil && why == chain.CannotSave, "cannot_save", "Blocks cannot be saved: the disk does not finish its writes. Check the disk.")
 

@@ -75,6 +75,7 @@ type Report struct {
 	failingSigners          []Note
 	Drops, Events           map[string]uint64
 	Notes                   []Note
+	ExcludedKeys            int
 }
 
 // LateBlocks counts the blocks that were late.
@@ -121,13 +122,14 @@ func (m *Monitor) Report() *Report {
 		r.SentBytes[class.String()], r.QueuedBytes[class.String()] = sent, uint64(n.Core.Uplink.Backlog(class))
 	}
 	r.Calls, r.failingSigners = n.Calls.counts(), signerNotes(n.Calls.Signers)
+	r.ExcludedKeys = n.excludedKeys(r.Chain.Excluded)
 	r.Drops, r.Events = n.counts(&r.Driver)
 	r.Notes = slices.Concat(
 		diagnose(r, m.earlier(), r.Chain.Why), limitNotes(n.Core.Chain.Limited(), r.Store.Laggards),
 		producerNotes(&r.Chain), n.PublishNotes(&r.Chain.Status), peerNotes(&r.Overlay, n.Network.Name), m.twinNotes(), n.retiredNotes(&r.Chain),
 		n.folderNotes(), roomNotes(n.Store.AwaitingRoom()), checkpointNotes(&r.Chain), n.positionNotes(r.Chain.Ready),
 	)
-	r.Notes = slices.Concat(r.Notes, judgeNotes(n.Judges), callNotes(r, m.earlier()), trustedNotes(r.Overlay.Trusted), hiddenTrustedNotes(&r.Overlay))
+	r.Notes = slices.Concat(r.Notes, judgeNotes(n.Judges), callNotes(r, m.earlier()), trustedNotes(&r.Overlay), hiddenTrustedNotes(&r.Overlay))
 	if n.TCPRefusal != nil {
 		r.Notes = append(r.Notes, Note{"tcp_port", fmt.Sprintf("Nodes that have no UDP cannot call this one: %v. Free that port and restart, or set transport to udp.", n.TCPRefusal)})
 	}

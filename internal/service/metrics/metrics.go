@@ -104,6 +104,7 @@ func (w writer) blocks(s *larkcast.Status) {
 		w.gauge("head_seq", "The last block of each producer that can be delivered.", float64(head.Seq), "producer", head.Producer.String())
 	}
 	w.gauge("catch_up_backlog_blocks", "Blocks that peers offer and this node lacks.", float64(s.CatchUp.BlocksLeft))
+	w.gauge("excluded_keys", "Removed keys of which this node goes without blocks, though no seal ends them at a named block.", float64(s.ExcludedKeys))
 	w.gauge("unconfirmed_blocks", "This node's own blocks that are pending.", float64(s.Unconfirmed))
 	w.counter("saved_blocks_total", "Blocks saved.", s.Disk.SavedBlocks)
 	w.counter("saved_bytes_total", "Bytes of the blocks saved.", s.Disk.SavedBytes)

@@ -42,6 +42,8 @@ type Status struct {
 	// Trusted has the trusted nodes that this one may dial, in its order of preference. Callers counts the places that it has given as one.
 	Trusted []TrustedStatus
 	Callers int
+	// MissesMostListed says that most of the listed ones among them have failed.
+	MissesMostListed bool
 	// ListedInVain says that this node is listed as trusted, though it is behind sentries.
 	ListedInVain bool
 }
@@ -68,7 +70,7 @@ func (o *Overlay) Status() Status {
 			s.OverTCP++
 		}
 	}
-	s.Callers = o.callers.count
+	s.Callers, s.MissesMostListed = o.callers.count, o.missesMostListed()
 	s.ListedInVain = o.callers.served && o.transport.behindSentries
 	for _, t := range o.trusted {
 		s.Trusted = append(s.Trusted, TrustedStatus{t.Trusted, o.stateOf(t)})

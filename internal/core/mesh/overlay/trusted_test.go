@@ -308,3 +308,28 @@ func TestTrusted_AListedNodeDoesNotWatchItsCallersBehindNAT(t *testing.T) {
 		}
 	}
 }
+
+// The listed nodes come back one after the other, so a node finds its two before it has tried the rest again.
+func TestTrusted_MostAreNotMissedOnceAllAreBack(t *testing.T) {
+	t.Parallel()
+	n, listed, others := trustingNet(t, 200)
+	missing := func() int {
+		return len(slices.DeleteFunc(slices.Clone(others), func(node *testNode) bool { return !node.Status().MissesMostListed }))
+	}
+	for _, node := range listed {
+		node.Crash()
+	}
+	n.run(45 * time.Second)
+	for _, back := range [][]*testNode{listed[:2], listed[2:]} {
+		if got := missing(); got < len(others)/2 {
+			t.Fatalf("only %d of %d nodes miss most", got, len(others))
+		}
+		for _, node := range back {
+			node.start().trust(listing(listed...))
+		}
+		n.run(2 * spareRetry)
+	}
+	if got := missing(); got > 0 {
+		t.Errorf("%d nodes still miss most", got)
+	}
+}

@@ -90,7 +90,7 @@ paths:
   /v1/sign:
     post:
       operationId: sign
-      summary: Sign headers, votes, outlines and hints with plain Ed25519.
+      summary: Sign headers, votes, outlines, hints and parity with plain Ed25519.
       requestBody:
         required: true
         content:

@@ -255,6 +255,9 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [proof](proof.md) | the last runs on 10,000 real nodes, their targets and the causes of the misses |
 | [targets-simulated](targets-simulated.md) | each simulated target of `ad5bfa0e` beside its result, and the causes of the misses |
 | [targets-wide-and-peak](targets-wide-and-peak.md) | the same for wide blocks, faults at peak and groups of votes |
+| [early-changelog](early-changelog.md) | the changelog of the first seven releases |
+| [only-the-last-release](only-the-last-release.md) | the code that served older peers, and what stayed |
+| [contradictions](contradictions.md) | where the manual disagreed with itself, and which side was right |
 | [fixes-by-release](fixes-by-release.md) | every fix since `87fee5a`, in a line each |
 | [earlier-figures](earlier-figures.md) | what earlier commits measured |
 | [fault-suite](fault-suite.md) | what random fault schedules found, and the seeds that still fail |

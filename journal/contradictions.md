@@ -1,29 +1,39 @@
-# Where the manual contradicted itself
+# Where the manual disagreed with itself
 
-A reader (a model) found 22 pairs of statements in the manual of `f7e2ce67` that could not both be true. The stronger promise stands in each, unless it cannot be had.
-Where the code still falls short of it, that is a [known issue](../docs/known-issues.md).
+A model read the documents of `dfdd41a6` and listed 23 contradictions, and another the ten worst places. The rule was to fix the code wherever the stronger statement is a promise, and otherwise the text.
 
-| | subject | outcome |
-| --- | --- | --- |
-| 1 | Every stream hands over a confirmed block. | Stands. Each way to miss one is a known issue, under "Lost blocks". |
-| 2 | Any node tells a `conflict` for an expired branch. | A node that has never heard of the fork cannot. The silent case is a known issue. |
-| 3 | Which of several positions counts. | The latest, everywhere. |
-| 4 | A ready node has saved what its peers name. | Stands. A start now spares only a backlog that cannot have been confirmed. |
-| 5 | One listed key makes no node unready, and stops nobody's votes. | Stands. A prolonged start is a known issue. This and 4 cannot both hold in full: a key can always make more backlog than a link carries. |
-| 6 | Every drop is counted, and a restart loses no vote. | Stands. The exceptions are known issues, under "Lost votes". |
-| 7 | Events of a `POST` carry a cursor. | Only with `cursors=true`, as released. The guide now says so. |
-| 8 | `ErrBusy` takes nothing. | But for the votes that a cast reports as accepted, which cannot be called back. |
-| 9 | A guard signs an earlier header again. | Its last 2,048. Its record is bounded. |
-| 10 | A confirmation covers the predecessors. | The retained ones. Nobody keeps the others. |
-| 11 | A producer syncs before any of a block leaves. | Cannot be had for a streamed publish, whose purpose is to send bytes before the block exists. Its header waits for the sync, and nobody saves or delivers bytes without one. |
-| 12 | Reading an unlisted key's block. | `not_listed` beyond a removed key's end, and else not found, in HTTP and Go alike. |
-| 13 | How long a stop waits for posts. | 10 s. |
-| 14 | A repost spreads. | It now crosses nodes that have taken the message. |
-| 15 | The disk limit is a ceiling. | Cannot be had for a block that fills a hole, since nothing above a hole can be pruned. Every page says so. |
-| 16 | A block stays for an hour after its save. | It does, beyond an age of 90 minutes too, unless the disk is nearly full. |
-| 17 | When a deferred vote is judged again. | After 50 ms in Go, and 50 ms or more through a sidecar. |
-| 18 | Answers take 5% or 10% of the uplink. | Those are different budgets, and the protocol names both. |
-| 19 | Under overload, accepted blocks stay on time. | Stands. Slow minorities are a known issue, under "Late". |
-| 20 | A dual-stack bootstrap node has one entry or two. | One name is advised. Two work if it answers on both. |
-| 21 | Port 7401. | The metrics, everywhere. |
-| 22 | What a signer is asked to sign. | Both pages name all four kinds. |
+## The stronger statement is the promise
+
+| statement | what was done |
+| --- | --- |
+| Every stream hands a confirmed block over. | Many causes are fixed. The promise stands, with the `gap` that the brief allows. It links to the limits, and to the rest as open bugs. |
+| A stream is told of the votes that it goes without. | `VoteStream.Next` tells of `unknown`, and one account decides. The rest are open bugs. The Rust crate no longer says that no loss is silent. |
+| One key cannot take the others' room, or make nodes unready. | It holds for one key. Several keys, and one with accomplices, are open bugs, and the promise names them. |
+| The manifest is a whole network. | It has five pods. |
+| The known issues list every open bug. | The README has a line for each. The assumptions are named beside them. |
+
+## The text was wrong
+
+| it said | it now says |
+| --- | --- |
+| With version 3 no key can make two blocks look alike. | It takes far more work. |
+| To go back, restore the copy. | Start the earlier command on the folder as it is. A restore undoes seals. |
+| The settings decide a store's format. | One producer's block does. |
+| A node is sent only the groups that it reads. | Unless it is a holder. |
+| A voter that sends too fast waits for 2 s. | It waits for credit, and is refused at once over its rate. |
+| A cut of under 15 s loses no vote. | Peers keep votes for 20 s, or 13 s at 5,000 a second. This is weaker than the old sentence, which was never true at that rate. |
+| A ready node has saved all that its peers name. | But for one large backlog that cannot have been confirmed. |
+| A validator does not count towards `confirmations`. | It counts for its sentries and their other validators. |
+| All trusted nodes may be down. | Blocks then spread, and none is confirmed. |
+| A removed key is open for 90 minutes. | For the retention and 30 minutes, without downtime. |
+| `/readyz` fails for any judge. | For that of blocks or votes. |
+| A deferred block is judged again after 20 ms, or 50. | The first in Go, and the second by a sidecar. |
+| The signer signs four kinds of message, and a node has 2,048 peers. | Parity too, and a trusted node's callers too. |
+| A confirmation covers all predecessors. | The retained ones. |
+| The wide chain ran on gigabit links. | A tenth had 10 Gbit/s. |
+| Only a storm or a restart made nodes late. | Each run of 10,000 real nodes broke a promise. |
+| A relaunch of CometBFT needs an empty store, or does not. | It does not with the same genesis file. |
+| The scale-down's hang is fixed. | The changelog no longer says so: a restart of all is still open. |
+
+The README and the first example publish with a number. The limits that can lose a block have left their table for headings of their own, and the glossary has *contact*, *holder*, *hole* and *passed*.
+The page on performance leads with one table, and its comparisons of builds are in [earlier-figures](earlier-figures.md). The changelog's first seven releases are in [early-changelog](early-changelog.md).

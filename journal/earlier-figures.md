@@ -507,3 +507,45 @@ The release ran the storm and the power loss only with 2,000 nodes, on 25 other 
 | --- | --- | --- | --- | --- | --- | --- |
 | vote-storm, where all read | **2.95, 3.05** | 4, 0 | 1.2, 0.8 | **8.84, 3.90** | 156, 347 | 5.0, 7.1 |
 | larkspur, while two machines lose power and two are cut off | **1.03** | 3 | 0 | **1.55** | 422 | under 0.01 |
+
+## `46bf7e90` beside `977975b4` and the first version
+
+The wide chain is of `46bf7e90`, on 125 such machines. *Stolen* is the hosts' share for the first 90% of the arrivals, and for the last tenth.
+
+| the wide chain, one node a machine | p50 | p95 | stolen, % | upload | MB at p95 | promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| wide-chain | 0.80, 0.73, 0.72 | **1.29, 1.06, 1.10** | 11 to 12; 34 to 39 | 1.56 to 1.63 | 455 to 535 | kept |
+| wide-chain-halves, in blocks of up to 16 MiB | 0.47, 0.51 | **0.61, 1.30** | 11 to 13; 31 to 38 | 1.66, 1.58 | 379, 424 | kept |
+| its second seed with `977975b4` | 0.87 | **2.44** | not recorded | 1.54 | 759 | **5 broken**: 1.2% of the votes lost |
+
+The aims were 1.2 s, and a quarter of the release's time in halves. On that seed the slowest halves had a producer that lost half of its processors.
+
+On 32 EPYC cores and one shared disk, in turn, on the seeds 9501 to 9503: `larklab run scenarios/larkspur.toml --nodes 300 --seed S --set warmup=3s --set duration=15s --set drain=3s`.
+With 200 nodes those times are 6, 21 and 4 s. `73d3b33` is the first version. The journal has [each run](final-against-the-release.md).
+
+| nodes | build | p95, s | upload | CPU, ms a node and block | MB at p95 |
+| --- | --- | --- | --- | --- | --- |
+| 300 | `46bf7e90` | **0.56, 0.52, 0.57** | 1.33, 1.33, 1.31 | 71, 70, 73 | 64 |
+| | `977975b4` | 0.61, 0.57, 0.63 | 1.44, 1.43, 1.42 | 76, 75, 82 | 65 to 66 |
+| 200 | `46bf7e90` | **0.46, 0.41, 0.92** | 1.29, 1.27, 1.38 | 75, 74, 84 | 67 to 69 |
+| | `73d3b33` | 0.90, 0.71, 0.66 | 1.62, 1.54, 1.58 | 261, 245, 233 | 216 to 220 |
+
+The aim of 0.8 of the release's p95 and CPU is missed. The host took five cores during the run with 0.92 s, and under a quarter of one during the others.
+
+Real, at `46bf7e90`: `go run ./bench/throughput -sizes 131072,1500000,16777216 -duration 4s -rounds 3 OLD NEW`. The nodes are on loopback, and a relay on four EPYC cores without AVX-512 IFMA
+forwards three copies. CPU is ms for a megabyte, as medians. The [journal](data-path.md) has the roofline.
+
+| block | MB/s | `977975b4` | CPU: producer, relay, leaf | `977975b4` |
+| --- | --- | --- | --- | --- |
+| 128 KB | 135, 139, 156 | 46, 49, 42 | 14.7, 14.5, 7.7 | 19.3, 24.5, 11.3 |
+| 1.5 MB | 298, 313, 289 | 90, 99, 98 | 8.7, 7.3, 3.4 | 10.4, 11.7, 7.0 |
+| 16 MiB | 312, 330, 320 | 100, 105, 95 | 7.6, 6.8, 3.2 | 9.5, 10.8, 6.5 |
+
+Real, shortly before `2ba819af`: 24 nodes on an idle EPYC without AVX-512 IFMA, at 5,000 votes a second beside 1.5 MB every 3 s. [The journal](votes-groups.md#what-a-reader-of-all-pays) has the benchmark.
+
+| ms of CPU a second, in three runs | this build | `977975b4` |
+| --- | --- | --- |
+| a node that reads all votes | 61, 61, 62 | 81, 75, 80 |
+| one that [reads none](../docs/api.md#votes) | 6.4, 6.7, 7.4 | 80, 72, 81 |
+
+At that rate votes wait for larger batches, so their p95 was 0.25 s, against that release's 0.10. Urgent votes do not wait.

@@ -96,7 +96,7 @@ pub struct Confirmed {
 }
 
 impl Client {
-    /// Publishes a key's block `seq`, and waits until enough other nodes have saved it and its predecessors.
+    /// Publishes a key's block `seq`, and waits until enough other nodes have saved it and its retained predecessors.
     ///
     /// It tries again while the node is busy, down or not ready. The same number and draft never make two blocks, so
     /// after any error it is safe to call again. With [`Code::Pending`] the block is saved, and keeps spreading.

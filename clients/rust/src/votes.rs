@@ -98,7 +98,7 @@ pub enum Cause {
     Other,
 }
 
-/// Votes without repeats, across restarts of the node. No loss is silent.
+/// Votes without repeats, across restarts of the node. Losses come as [`Missed`].
 pub struct Votes(stream::BoxStream<'static, Result<VoteEvent>>);
 
 impl Client {

@@ -73,7 +73,9 @@ func TestANetworkGoesOnWithoutItsTrustedNodesAndSaysSo(t *testing.T) {
 		trusted[0].Start()
 		trusted[4].Start()
 		awaitConfirmed(t, producer)
+		trusted[1].Start()
 		awaitNote(t, reader, "trusted_unreachable", false)
+		must(t, trusted[1].Close())
 
 		must(t, trusted[0].Close())
 		wantPendingForTrusted(t, producer, reader, "third")

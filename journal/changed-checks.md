@@ -35,6 +35,7 @@ This page has the rest.
 - Under a seal that names no end, a joiner must now lack the true blocks, say so, and get them once an end is named. The case "an end, then a bare seal" was dropped with that change. It hid a bug, and is back in `TestSealsWrongEndCanBeReplaced`.
 - In the delivery schedules, a header without a body no longer makes a gap false, where the reader's node needs the body.
 - A loss of votes without a count is shown as 1.
+- The note `trusted_unreachable` ends once most listed nodes are back, so its test starts a third. Tests of peers older than `dfdd41a6` [went with that code](only-the-last-release.md).
 - An origin's ninth link to a topic is taken while places are free.
 - Two tests publish their 20 to 30 MB in parts, since a burst is now held back. Their assertions are the same.
 - H6's test of a fork below a checkpoint has peers that answer its search.

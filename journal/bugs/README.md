@@ -922,6 +922,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## The API, the command and operations
 
+- [No alert told of a cut or a stopped chain, and a correct seal kept one firing](alerts-miss-a-cut-and-fire-for-a-seal.md)
 - [A dead signer showed nowhere](dead-signer-shows-nowhere.md)
 - [The Kubernetes manifest confirmed nothing](manifest-confirms-nothing.md)
 - [After a pause of the node, a sound upload was called invalid](paused-node-calls-an-upload-invalid.md)

@@ -82,7 +82,9 @@ type Env struct {
 	lag      lagMeter
 	suspend  Suspend
 	ran      reading // when the owner was last known to run
-	counts   map[Counter]uint64
+	// longTurns has the latest, in order.
+	longTurns []turn
+	counts    map[Counter]uint64
 }
 
 // New returns an Env whose clocks read now and wall.

@@ -110,3 +110,21 @@ func TestStart_AHolderThatItsOwnFetchDrownsHasItsWaitAfterwards(t *testing.T) {
 		})
 	}
 }
+
+// The node loses its processor in the turn in which it has its quorum, so its last call to the silent peer leaves late.
+func TestStart_ALongTurnTakesNothingFromASilentPeersWait(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	n := w.nodes[1]
+	n.kill()
+	w.nodes[5].kill()
+	n.restart(nil)
+	var called time.Duration
+	n.crawling = func() {
+		w.clock.SetClock(w.clock.Now()+700*time.Millisecond, time.Time{})
+		called, n.crawling = w.clock.Now(), nil
+	}
+	w.ready(n)
+	if waited := w.clock.Now() - called; called == 0 || waited < 5*time.Second {
+		t.Errorf("the node is ready %v after it called the silent peer", waited)
+	}
+}

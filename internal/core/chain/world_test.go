@@ -128,6 +128,8 @@ type node struct {
 	late time.Duration
 	// crawlDelay and lastCall are what CrawlPace returns.
 	crawlDelay, lastCall time.Duration
+	// crawling, if set, is called when the node calls the peers that it knows.
+	crawling func()
 	// untested says that it has yet to check whether it can be dialed.
 	untested bool
 	proxied  bool // its peers reach it through a proxy, and have proven public addresses in distinct subnets
@@ -384,7 +386,12 @@ func (n *node) EachPeer(each func(*peer.Peer)) {
 	}
 }
 
-func (n *node) Crawl([]netip.AddrPort)               {}
+func (n *node) Crawl([]netip.AddrPort) {
+	if n.crawling != nil {
+		n.crawling()
+	}
+}
+
 func (n *node) CrawlPace() (time.Duration, env.Time) { return n.crawlDelay, n.lastCall }
 func (n *node) ResetCrawl()                          {}
 func (n *node) EndCrawl()                            {}

@@ -314,3 +314,19 @@ func TestALongTurnIsASuspendOnlyIfTheOwnerStopsInIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAWaitCountsFromTheEndOfALongTurn(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		var wait env.Wait
+		r.do(t, func() {
+			wait = env.WaitFrom(r.Env.Now())
+			time.Sleep(time.Second)
+		})
+		time.Sleep(4 * time.Second)
+		r.do(t, func() {
+			if !wait.Lasted(r.Env, 4*time.Second) || wait.Lasted(r.Env, 4*time.Second+1) {
+				t.Errorf("4 s after the turn, the wait has lasted %v", r.Env.Waited(wait.Since(), r.Env.Now()))
+			}
+		})
+	})
+}

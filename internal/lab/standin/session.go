@@ -26,6 +26,7 @@ type sessions struct{}
 type parcel struct {
 	anchor  [1]byte // first, so that a slice of it points at the parcel
 	header  session.Header
+	sealer  uint64 // its run, which stands for the authentication tag
 	message wire.Message
 }
 
@@ -56,7 +57,7 @@ func Unpack(content any) []byte {
 // parcelBatch is how many parcels share one allocation.
 const parcelBatch = 32
 
-// endpoint is a session.Identity, and the session.Cipher of all its sessions.
+// endpoint is a session.Identity.
 type endpoint struct {
 	self    session.Remote
 	network uint32
@@ -95,17 +96,30 @@ func (*endpoint) Header(d wire.Datagram) (session.Header, bool) {
 	return session.Header{}, false
 }
 
+// cipher is the session.Cipher of a session with one run of a peer. Like the real one it refuses the datagrams of any other,
+// whose index may be that of this session by chance.
+type cipher struct {
+	*endpoint
+	remote uint64
+}
+
+var errUnauthentic = errors.New("another node has sealed the datagram")
+
 func (e *endpoint) Seal(h session.Header, m wire.Message, _ []byte) wire.Datagram {
 	if len(e.parcels) == 0 {
 		e.parcels = make([]parcel, parcelBatch)
 	}
 	p := &e.parcels[0]
-	*p, e.parcels = parcel{header: h, message: m}, e.parcels[1:]
+	*p, e.parcels = parcel{header: h, sealer: e.self.Run, message: m}, e.parcels[1:]
 	return wire.Datagram{Size: session.Envelope + wire.Size(m), Bytes: p.anchor[:0]}
 }
 
-func (e *endpoint) Open(_ session.Header, d wire.Datagram) (*wire.Contents, error) {
-	messages := wire.AppendMessages(e.opened.Messages[:0], parcelOf(&d).message)
+func (c *cipher) Open(_ session.Header, d wire.Datagram) (*wire.Contents, error) {
+	e, p := c.endpoint, parcelOf(&d)
+	if p.sealer != c.remote {
+		return nil, errUnauthentic
+	}
+	messages := wire.AppendMessages(e.opened.Messages[:0], p.message)
 	e.opened.Messages, e.opened.Carrier = messages, messages[len(messages)-1].Type()
 	return &e.opened, nil
 }
@@ -149,7 +163,7 @@ func (g *greeting) Read(message []byte) ([]byte, error) {
 }
 
 func (g *greeting) Remote() session.Remote { return g.remote }
-func (g *greeting) Cipher() session.Cipher { return g.endpoint }
+func (g *greeting) Cipher() session.Cipher { return &cipher{g.endpoint, g.remote.Run} }
 
 // SealLater is never called, since a simulated host takes no runs.
 func (*endpoint) SealLater(session.Header, *wire.Run) { panic("a stand-in has no bytes to seal") }

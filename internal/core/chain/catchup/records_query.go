@@ -63,7 +63,7 @@ func (rec *Records) RunKeyQuery(from *peer.Peer, m *wire.KeyQuery) bool {
 		}
 		allShown = allShown && !rec.heads.Unproven(rec.logs.Of(key))
 	}
-	e.done = allAnswered && allShown || now-e.since >= log.AnswerWait
+	e.done = allAnswered && allShown || rec.node.Unanswered(e.since)
 	return e.done
 }
 

@@ -169,12 +169,12 @@ func (tr *Tracker) roomToAsk() int {
 	anyComplete := tr.heads.Count(func(r *peers.Row) bool { return r.Complete }) > 0
 	anyHeard := tr.heads.Count(func(r *peers.Row) bool { return r.Heard >= 0 }) > 0
 	switch {
-	case tr.heads.Crowded() && s.watchdog.Stalled(tr.node.Now()):
+	case tr.heads.Crowded() && s.watchdog.Stalled(tr.node.Env):
 		// Claims that nobody serves never make room. True ones end the stall, so the table takes only a panel of those.
 		return log.Panel - tr.heads.Count(func(r *peers.Row) bool { return r.State == peers.Asking && !r.Complete && r.Chosen })
 	case tr.heads.Crowded():
 		return 0
-	case tr.phase() >= log.Waiting || s.watchdog.Stalled(tr.node.Now()):
+	case tr.phase() >= log.Waiting || s.watchdog.Stalled(tr.node.Env):
 		return len(tr.heads.Rows())
 	case !anyComplete && len(tr.heads.Rows())*len(tr.node.Network.Producers) <= manyClaims: // however far ahead they are
 	case s.open > manyClaims || anyHeard && !anyComplete:

@@ -103,9 +103,9 @@ func (tr *Tracker) expectNamed(first *peers.Row, now env.Time) {
 // formed. What it has named cannot come from it, however long other blocks keep coming. It is waited for again if it returns.
 func (tr *Tracker) givesUpOn(r *peers.Row, now env.Time) bool {
 	window := time.Duration(float64(log.ServiceWindow) * tr.slowness())
-	recalledInVain := tr.start.recalled[r] && now-r.GaveUp >= window
+	recalledInVain := tr.start.recalled[r] && tr.node.Env.Waited(r.GaveUp, now) >= window
 	unheardSince := max(r.Began, r.Peer.Heard, tr.sync.Reached(log.Waiting))
-	return recalledInVain || r.FoundSilent() && now-unheardSince >= window
+	return recalledInVain || r.FoundSilent() && tr.node.Env.Waited(unheardSince, now) >= window
 }
 
 // awaits reports whether a block may have been published before the start. Peers' ages can be too low, and a
@@ -129,7 +129,7 @@ func (tr *Tracker) cameWhileCatchingUp(w *Want) bool {
 // A pushed block gets it only once it is overdue, or the chain's own progress would keep a false claim alive.
 func (tr *Tracker) getsOwnTime(w *Want) bool {
 	s, now := tr.start, tr.node.Now()
-	if w.Pushed && now-w.Noted <= longArrival || w.Noted <= s.watchdog.since || tr.sync.WaitOver(w.Noted-2*log.ServiceWindow) {
+	if w.Pushed && now-w.Noted <= longArrival || w.Noted <= s.watchdog.window.Since() || tr.sync.WaitOver(w.Noted-2*log.ServiceWindow) {
 		return false
 	}
 	return tr.mayBeServed(w, w.Noted)
@@ -174,7 +174,8 @@ func (tr *Tracker) NoteSaved(l *log.Log, h *block.Header, published env.Time) {
 	if published < s.since {
 		s.fetched[l] += int64(h.Size)
 		if !tr.limiter.Greedy(l) {
-			s.advanced = tr.node.Now()
+			s.taken++
+			s.taking.Advance(tr.node.Now(), s.taken, 1)
 		}
 	}
 }

@@ -17,8 +17,8 @@ import (
 type overdueWait struct {
 	holding  bool     // it kept the node unready at the last review
 	watchdog Watchdog // of those blocks
-	least    int64    // the fewest bytes that the node has lacked, or zero before it has lacked any
-	gained   env.Time // when least last fell
+	begun    bool     // the node has lacked some
+	gain     env.Wait // which lacking fewer bytes than ever renews
 }
 
 // awaitsOverdue reports whether the node has to go on with that wait. One key must not keep it unready, so it stops once
@@ -34,17 +34,18 @@ func (tr *Tracker) awaitsOverdue() bool {
 		o.holding = false
 		return false
 	}
-	if o.least == 0 {
-		o.least = math.MaxInt64
+	if !o.begun {
+		o.begun = true
 		o.watchdog.Expect(now)
 	}
-	if lacked < o.least || starved {
-		o.least, o.gained = lacked, now
+	if starved {
+		o.gain = env.WaitFrom(now)
 	}
+	o.gain.Advance(now, math.MaxInt64-lacked, 1)
 	if waitsHere || starved {
 		o.watchdog.Reset(now)
 	}
-	o.holding = !o.watchdog.Stalled(now) && now-o.gained < spareAfter
+	o.holding = !o.watchdog.Stalled(tr.node.Env) && !o.gain.Lasted(tr.node.Env, spareAfter)
 	return o.holding
 }
 

@@ -57,11 +57,11 @@ func (tr *Tracker) Why() Reason {
 		return NoPeers
 	case (tr.phase() == log.Polling || tr.amongMinority()) && tr.startCause() != CutOff && tr.node.Now()-s.since > log.FreshFor:
 		return NoQuorum
-	case slices.ContainsFunc(tr.heads.Claimed(), func(l *log.Log) bool { return tr.wants.Owes(l, 0, log.MaxSeq) }) && !s.watchdog.Stalled(tr.node.Now()):
+	case slices.ContainsFunc(tr.heads.Claimed(), func(l *log.Log) bool { return tr.wants.Owes(l, 0, log.MaxSeq) }) && !s.watchdog.Stalled(tr.node.Env):
 		return Behind
 	case tr.wants.DefersOwed(), tr.overdue.holding:
 		return Behind
-	case tr.phase() < log.Waiting && tr.startCause() != CutOff && s.watchdog.Stalled(tr.node.Now()):
+	case tr.phase() < log.Waiting && tr.startCause() != CutOff && s.watchdog.Stalled(tr.node.Env):
 		return NoQuorum // those that have answered do not serve what they name
 	default:
 		return tr.startCause()

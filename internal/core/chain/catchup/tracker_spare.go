@@ -97,8 +97,7 @@ func (tr *Tracker) overLimit(l *log.Log, cl *peers.Claim) bool {
 
 // onlyDeferred reports whether a claim waits only for an application that has taken none of the missed blocks for ServiceWindow.
 func (tr *Tracker) onlyDeferred(l *log.Log, cl *peers.Claim) bool {
-	since := tr.node.Now() - log.ServiceWindow
-	return tr.start.advanced <= since && tr.pursuer.OnlyDeferred(l, cl, since)
+	return tr.start.taking.Lasted(tr.node.Env, log.ServiceWindow) && tr.pursuer.OnlyDeferred(l, cl, tr.node.Now()-log.ServiceWindow)
 }
 
 // spares reports whether the initial sync does without a block for its producer's sake.

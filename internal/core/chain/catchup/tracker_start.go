@@ -53,9 +53,10 @@ type start struct {
 	open   int // claims, at the last review
 	// fetched is the bytes of each producer's blocks from before the start that the node has saved in it.
 	fetched map[*log.Log]int64
-	// advanced is when the last of those was saved, or else since. An application that defers blocks is not stuck while that moves.
-	advanced env.Time
-	spared   sparing
+	// taken counts those of producers within their limits, and renews taking. An application that defers blocks is not stuck while it rises.
+	taken  int64
+	taking env.Wait
+	spared sparing
 
 	unmet      map[*peers.Row]bool // the rows that have named something which the node has yet to save
 	recalled   map[*peers.Row]bool // those whose sessions have ended, and whose peers are being dialed again
@@ -92,7 +93,7 @@ func (tr *Tracker) BeginStart(cause Reason) {
 	brief := cause == Paused && tr.node.Env.LastSuspend().Length < briefPause
 	tr.start = &start{
 		resumes: brief && (tr.start == nil || tr.start.resumes),
-		cause:   cause, since: now, advanced: now, interrupted: tr.start != nil, keptStore: tr.node.Store.Begun(),
+		cause:   cause, since: now, taking: env.WaitFrom(now), interrupted: tr.start != nil, keptStore: tr.node.Store.Begun(),
 		named: map[*log.Log]uint64{}, fetched: map[*log.Log]int64{},
 		unmet: map[*peers.Row]bool{}, recalled: map[*peers.Row]bool{}, latecomers: map[*peers.Row]lateness{},
 		settled: map[*peers.Row]bool{}, expected: map[ident.Key]bool{},
@@ -149,7 +150,7 @@ func (tr *Tracker) heardEnough(allKnown bool) bool {
 
 // stillServed reports whether the third has yet to hold. named says that the node lacks a block which it waits for.
 func (tr *Tracker) stillServed(named bool) bool {
-	return tr.wants.AwaitsHeaders() || tr.endings.AwaitsEnds() || named && (!tr.start.watchdog.Stalled(tr.node.Now()) || tr.awaitsLists())
+	return tr.wants.AwaitsHeaders() || tr.endings.AwaitsEnds() || named && (!tr.start.watchdog.Stalled(tr.node.Env) || tr.awaitsLists())
 }
 
 // concludeStart runs while those conditions hold. It begins again if the answers no longer stand for the network.
@@ -286,7 +287,7 @@ func (tr *Tracker) logStart() {
 	s := tr.start
 	tr.node.Env.Log.Debug("the node is not ready yet", "why", string(tr.Why()), "peers", len(tr.heads.Rows()), "all_present", tr.node.Table.AllPresent(),
 		"answered", tr.heads.Count(func(r *peers.Row) bool { return r.Complete }), "counted", tr.heads.Count(tr.counts),
-		"phase", tr.phase().String(), "open_claims", s.open, "awaited", tr.wants.Len(), "stalled", s.watchdog.Stalled(tr.node.Now()))
+		"phase", tr.phase().String(), "open_claims", s.open, "awaited", tr.wants.Len(), "stalled", s.watchdog.Stalled(tr.node.Env))
 }
 
 // unreadHoldsStart reports whether the initial sync has to wait for a part of the store that cannot be read. The node may

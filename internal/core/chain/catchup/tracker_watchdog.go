@@ -11,6 +11,8 @@ import (
 const (
 	// leastBlock is what a smaller block counts as, since round trips limit those and not bytes.
 	leastBlock = 8 << 10
+	// leastService is the bytes that renew the window.
+	leastService = log.LeastRate * int64(log.ServiceWindow/time.Second)
 	// longArrival is more than a new block takes on a link that has room for others.
 	longArrival = time.Second
 	// promptExchange is what ServiceWindow allows for one request and its answer. Shorter has a node that lags wait longer for a false claim.
@@ -21,14 +23,14 @@ const (
 // before the wait began, of any producer, since they share the link: none is given up for losing a race.
 type Watchdog struct {
 	before env.Time // blocks published until then count
-	since  env.Time // when enough had last come
-	bytes  int      // that have come since
+	window env.Wait // which enough bytes renew
+	bytes  int64    // that have come since it was reset
 	// newer books the downlink for newer blocks, which go first. The window stands still meanwhile.
 	newer    env.Pacer
 	reviewed env.Time
-	// own has when the windows began of the blocks that were named after since. Each ends when its block is
+	// own has the windows of the blocks that were named after that one began. Each ends when its block is
 	// saved, so a block that has come does not prolong the wait for those that do not.
-	own map[block.Ref]env.Time
+	own map[block.Ref]env.Wait
 }
 
 // Expect begins the wait afresh, for all that has been published until now.
@@ -37,9 +39,9 @@ func (s *Watchdog) Expect(now env.Time) {
 	s.Reset(now)
 }
 
-// Reset begins the window afresh.
+// Reset begins the window afresh. It is for when nothing was awaited, or the node itself was in the way.
 func (s *Watchdog) Reset(now env.Time) {
-	s.since, s.bytes = now, 0
+	s.window, s.bytes = env.WaitFrom(now), 0
 	clear(s.own)
 }
 
@@ -47,16 +49,16 @@ func (s *Watchdog) Reset(now env.Time) {
 // is named again by each peer that has a later one, and would else be waited for afresh.
 func (s *Watchdog) allow(ref block.Ref, from env.Time) {
 	if s.own == nil {
-		s.own = map[block.Ref]env.Time{}
+		s.own = map[block.Ref]env.Wait{}
 	}
 	if _, had := s.own[ref]; !had {
-		s.own[ref] = from
+		s.own[ref] = env.WaitFrom(from)
 	}
 }
 
 // takeOver has a wait that has ended go on with what another has been waiting for, in that one's window.
 func (s *Watchdog) takeOver(other *Watchdog) {
-	s.before, s.since, s.bytes = max(s.before, other.before), other.since, other.bytes
+	s.before, s.window, s.bytes = max(s.before, other.before), other.window, other.bytes
 }
 
 // covers reports whether a block's bytes count as service. Those of a new push do not, or the chain's
@@ -66,9 +68,8 @@ func (tr *Tracker) covers(s *Watchdog, w *Want) bool {
 }
 
 func (s *Watchdog) add(now env.Time, bytes int) {
-	s.bytes += bytes
-	if s.bytes >= log.LeastRate*int(log.ServiceWindow/time.Second) {
-		s.Reset(now)
+	if s.bytes += int64(bytes); s.window.Advance(now, s.bytes, leastService) {
+		clear(s.own)
 	}
 }
 
@@ -80,19 +81,20 @@ func (s *Watchdog) yield(now env.Time, bytes int) {
 
 // skipBusy takes the time in which the link was busy out of the window. The rest passes slower by a factor.
 func (s *Watchdog) skipBusy(now env.Time, slower float64) {
-	skip := func(since env.Time) env.Time {
-		from := max(s.reviewed, since)
+	skip := func(w env.Wait) env.Wait {
+		from := max(s.reviewed, w.Since())
 		idle := max(0, now-max(from, s.newer.Due()))
-		return since + max(0, now-from) - time.Duration(float64(idle)/slower)
+		w.Excuse(max(0, now-from) - time.Duration(float64(idle)/slower))
+		return w
 	}
-	for ref, since := range s.own {
-		s.own[ref] = skip(since)
+	for ref, w := range s.own {
+		s.own[ref] = skip(w)
 	}
-	s.since, s.reviewed = skip(s.since), now
+	s.window, s.reviewed = skip(s.window), now
 }
 
 // Stalled reports whether too little has come for ServiceWindow.
-func (s *Watchdog) Stalled(now env.Time) bool { return now >= s.Deadline() }
+func (s *Watchdog) Stalled(e *env.Env) bool { return s.latest().Lasted(e, log.ServiceWindow) }
 
 // watchdogs returns those that are being watched.
 func (tr *Tracker) watchdogs() []*Watchdog {
@@ -149,12 +151,17 @@ func (tr *Tracker) CreditHeader() {
 }
 
 // Deadline returns when the wait is stalled unless enough comes.
-func (s *Watchdog) Deadline() env.Time {
-	latest := s.since
-	for _, since := range s.own {
-		latest = max(latest, since)
+func (s *Watchdog) Deadline() env.Time { return s.latest().Since() + log.ServiceWindow }
+
+// latest returns the window that began last.
+func (s *Watchdog) latest() env.Wait {
+	latest := s.window
+	for _, w := range s.own {
+		if w.Since() > latest.Since() {
+			latest = w
+		}
 	}
-	return latest + log.ServiceWindow
+	return latest
 }
 
 // CreditBody counts a body that has come whole.

@@ -121,3 +121,8 @@ func (nd *Node) NoteClosed(p *peer.Peer) {
 		nd.privateLeft = max(nd.privateLeft, p.Heard)
 	}
 }
+
+// Unanswered reports whether the peers that were asked at some time have had AnswerWait.
+func (nd *Node) Unanswered(asked env.Time) bool {
+	return env.WaitFrom(asked).Lasted(nd.Env, AnswerWait)
+}

@@ -89,7 +89,7 @@ func (s *Sync) NoteLocated() { s.located = true }
 
 // WaitOver reports whether, at some time, the initial sync no longer waited for peers that had not answered.
 func (s *Sync) WaitOver(at env.Time) bool {
-	return s.phase >= Waiting && at-s.reached[Waiting] >= AnswerWait
+	return s.phase >= Waiting && s.env.Waited(s.reached[Waiting], at) >= AnswerWait
 }
 
 // AwaitsAnswers reports whether the node is starting, and at some time still waited for peers to answer.
@@ -103,5 +103,5 @@ func (s *Sync) AwaitsRef(late bool) bool {
 
 // LongAnswered reports whether the answers in the present initial sync have made a quorum for AnswerWait.
 func (s *Sync) LongAnswered() bool {
-	return s.phase >= Sampling && s.env.Now()-s.reached[Sampling] >= AnswerWait
+	return s.phase >= Sampling && env.WaitFrom(s.reached[Sampling]).Lasted(s.env, AnswerWait)
 }

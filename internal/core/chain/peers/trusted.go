@@ -70,7 +70,7 @@ func (tb *Table) reviewTrusted() {
 // It reports whether that is so.
 func (tb *Table) AskTrusted(since env.Time) (heard bool) {
 	tb.trustedSince = max(tb.trustedSince, since)
-	if tb.node.Now()-since >= log.AnswerWait {
+	if tb.node.Unanswered(since) {
 		return true
 	}
 	answered := 0

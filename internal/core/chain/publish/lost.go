@@ -82,7 +82,7 @@ func (ks *Keys) watchHole(p *publisher, l *log.Log) {
 	case h.state == coming && next <= h.damagedThrough && !h.asked && !ks.holeOffered(l):
 		h.asked = true
 		ks.askAbout(h)
-	case !h.watchdog.Stalled(now):
+	case !h.watchdog.Stalled(ks.node.Env):
 		h.state, h.waived = coming, false
 	case h.state == coming || h.state == lost && !h.waived && ks.wants.HolderOfHole(l) != nil:
 		h.state = stalled
@@ -107,7 +107,7 @@ func (ks *Keys) reviewHole(p *publisher, l *log.Log) (asking bool) {
 	allAsked, answered := ks.askForLost(p, max(since, h.answersFrom))
 	holder := ks.wants.HolderOfHole(l)
 	// A peer that the node did not choose cannot keep a block from being lost for long.
-	offered := ks.holeOffered(l) && now-since < log.AnswerWait
+	offered := ks.holeOffered(l) && !ks.node.Unanswered(since)
 	before := h.state
 	h.holder = ident.Key{}
 	switch {
@@ -117,7 +117,7 @@ func (ks *Keys) reviewHole(p *publisher, l *log.Log) (asking bool) {
 		ks.node.Env.Log.Error("a block of this node is lost, so no later one can be confirmed", "producer", p.Key, "seq", h.seq)
 	case holder != nil:
 		h.state, h.holder = stalled, holder.Key
-	case now-since >= log.AnswerWait:
+	case ks.node.Unanswered(since):
 		h.state = stalled
 	}
 	if h.state == stalled && allAsked && now-since >= 2*log.AnswerWait {

@@ -133,7 +133,7 @@ func (ks *Keys) reviewNumber(p *publisher, l *log.Log) {
 		at.askedAt = now // the peers are asked once that is over
 		return
 	}
-	answered, overdue := ks.records.AskAround(p.Key, at.askedAt) && !ks.heads.HasOpenClaim(l), now-at.askedAt >= log.AnswerWait
+	answered, overdue := ks.records.AskAround(p.Key, at.askedAt) && !ks.heads.HasOpenClaim(l), ks.node.Unanswered(at.askedAt)
 	enough := !at.unfollowed || ks.memory.Quorum(func(r *peers.Row) bool { return r.AsOf >= at.askedAt && !r.Blind })
 	switch {
 	case enough && ks.catchesUp(p, l):

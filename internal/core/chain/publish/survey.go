@@ -116,7 +116,7 @@ func (ks *Keys) reviewSurvey(p *publisher, l *log.Log) (asking bool) {
 		return false
 	case ks.surveyed(p):
 		return false
-	case ks.node.Now()-s.since >= log.AnswerWait:
+	case ks.node.Unanswered(s.since):
 		s.inquiry.Cancel()
 		s.overdue = true
 		ks.beginSurvey(p, l)

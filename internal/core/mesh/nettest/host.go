@@ -76,8 +76,12 @@ func (h *Host) Turn(event func()) {
 		return
 	}
 	h.setClock()
+	e, began := h.env, h.now() // the host may crash meanwhile
 	event()
 	wait := max(0, h.process.Flush()-h.now())
+	if h.now()-began >= env.LongTurn {
+		e.NoteLongTurn(began, h.now())
+	}
 	if h.process.Late != nil {
 		h.wake.Reset(h.process.Late(wait))
 	} else {

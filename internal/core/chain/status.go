@@ -24,6 +24,8 @@ type Status struct {
 	Why   catchup.Reason // empty when ready
 	// InMinority says that the node may be cut off from most of the network.
 	InMinority bool
+	// Awaited is what an initial sync waits for, or empty if none is under way.
+	Awaited catchup.Awaited
 
 	// BacklogBlocks counts the blocks known to be missing, and BacklogBytes estimates their size.
 	BacklogBlocks, BacklogBytes uint64
@@ -67,7 +69,7 @@ type Head struct {
 // Status describes the chain now. Its cost follows the backlog, not the number of producers.
 func (c *Chain) Status() Status {
 	s := Status{
-		Why: c.catchup.Tracker.Why(), Rate: c.node.Bulk.PullRate(), Fetched: c.catchup.Saver.Fetched(),
+		Why: c.catchup.Tracker.Why(), Awaited: c.catchup.Tracker.Awaited(), Rate: c.node.Bulk.PullRate(), Fetched: c.catchup.Saver.Fetched(),
 		Unlisted: c.heads.UnlistedKeys(), Declined: c.catchup.Wants.Declined(),
 	}
 	s.Ready, s.InMinority = s.Why == "", c.memory.InMinority()

@@ -113,7 +113,11 @@ func diagnose(s, earlier *Report, why chain.Reason) (notes []Note) {
 
 	alone := s.Overlay.Contacts == s.Overlay.Suspects
 	if why != "" {
-		notes = append(notes, UnreadyNote(why))
+		unready := UnreadyNote(why)
+		if (unready.Code == "not_ready" || unready.Code == "catching_up") && s.Chain.Awaited != "" {
+			unready.Text += fmt.Sprintf(" Its start waits for %s.", s.Chain.Awaited)
+		}
+		notes = append(notes, unready)
 	} else {
 		note(alone, "alone", "No other node is in touch, so new blocks stay on this disk until one is.")
 		note(s.Chain.InMinority && !alone, "minority", "Most of this node's contacts have fallen silent, and had not said that they would stop. "+

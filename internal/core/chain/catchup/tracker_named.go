@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,8 +21,8 @@ const (
 )
 
 // reviewNamed marks the rows that have named something which the node has yet to save. It reports whether
-// the node waits for any block that was published before the start, and whether the cause is its own disk, limits, judge or sentry.
-func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
+// the node waits for any block that was published before the start, and what is in the way on its own side, if anything.
+func (tr *Tracker) reviewNamed() (waits bool, hindrance Awaited) {
 	s := tr.start
 	clear(s.unmet)
 	s.forgetDropped()
@@ -29,7 +30,7 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 	s.spared = tr.toSpare()
 	tr.proveNamed()
 	waits = tr.reviewRelayed()
-	waitsForRoom = waits && tr.heads.Count((*peers.Row).Querying) > 0
+	hindrance = when(waits && tr.heads.Count((*peers.Row).Querying) > 0, AwaitsSentry)
 	for _, l := range tr.heads.Claimed() {
 		own := tr.node.Signs(l.Key)
 		greedy := tr.limiter.Greedy(l)
@@ -45,7 +46,7 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 				s.unmet[cl.Row] = true
 				s.open += log.One(!tr.givesUpOn(cl.Row, tr.node.Now()))
 				limited := tr.limiter.Refusing(l, log.OverShare) || own && tr.limiter.Refusing(l, log.OverRate)
-				waitsForRoom = waitsForRoom || limited || cl.Judging || tr.bases.Withholds(l, cl) || tr.bases.Vetoed(l)
+				hindrance = cmp.Or(hindrance, when(limited, AwaitsLimits), when(cl.Judging, AwaitsJudge), when(tr.bases.Withholds(l, cl) || tr.bases.Vetoed(l), AwaitsBase))
 			default:
 				waits = waits || !greedy && !tr.givesUpOn(cl.Row, tr.node.Now()) && tr.pursuer.UnlistedNews(l, cl)
 			}
@@ -65,12 +66,14 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 					s.watchdog.allow(w.Ref, w.Noted)
 				}
 				unjudged := w.Pending && tr.wants.Lags(w) && tr.node.Now()-w.Noted > longArrival // so no holder has been asked
-				waitsForRoom = waitsForRoom || unjudged
+				hindrance = cmp.Or(hindrance, when(unjudged, AwaitsJudge))
 			}
-			waitsForRoom = waitsForRoom || w.Whole() && tr.covers(&s.watchdog, w)
+			if w.Whole() && tr.covers(&s.watchdog, w) {
+				hindrance = cmp.Or(hindrance, when(w.Pending, AwaitsJudge), when(tr.endings.AwaitsSeals(), AwaitsTrusted), AwaitsDisk)
+			}
 		}
 	}
-	return waits || s.open > 0 || tr.wants.AwaitsHeaders(), waitsForRoom
+	return waits || s.open > 0 || tr.wants.AwaitsHeaders(), hindrance
 }
 
 // proveNamed stops believing the numbers that only a few heads have named. New blocks would else pass for old ones

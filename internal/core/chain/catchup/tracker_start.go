@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -42,6 +43,7 @@ type start struct {
 	keptStore bool
 
 	reviewed env.Time
+	awaited  Awaited // at that review
 	wait     wait
 	watchdog Watchdog // of the blocks that first answers have named
 	// lateWatchdog is that of the blocks that latecomers have named. It runs from their answers, and counts once they are admitted.
@@ -93,7 +95,7 @@ func (tr *Tracker) BeginStart(cause Reason) {
 	brief := cause == Paused && tr.node.Env.LastSuspend().Length < briefPause
 	tr.start = &start{
 		resumes: brief && (tr.start == nil || tr.start.resumes),
-		cause:   cause, since: now, taking: env.WaitFrom(now), interrupted: tr.start != nil, keptStore: tr.node.Store.Begun(),
+		cause:   cause, since: now, awaited: AwaitsQuorum, taking: env.WaitFrom(now), interrupted: tr.start != nil, keptStore: tr.node.Store.Begun(),
 		named: map[*log.Log]uint64{}, fetched: map[*log.Log]int64{},
 		unmet: map[*peers.Row]bool{}, recalled: map[*peers.Row]bool{}, latecomers: map[*peers.Row]lateness{},
 		settled: map[*peers.Row]bool{}, expected: map[ident.Key]bool{},
@@ -113,7 +115,7 @@ func (tr *Tracker) BeginStart(cause Reason) {
 func (tr *Tracker) reviewStart() {
 	s, now := tr.start, tr.node.Now()
 	if s.forced {
-		if tr.storeAllowsEnd() {
+		if s.awaited = AwaitsDisk; tr.storeAllowsEnd() {
 			tr.endStart()
 		}
 		return
@@ -125,17 +127,19 @@ func (tr *Tracker) reviewStart() {
 		tr.memory.DrawSample(complete)
 	}
 	tr.reviewInformed()
-	waitsForPeers, waitsForRoom := tr.reviewNamed()
+	waitsForPeers, hindrance := tr.reviewNamed()
 	if quorumFormed := tr.reviewWait(); quorumFormed {
 		return
 	}
-	if waitsForRoom || !waitsForPeers {
+	if hindrance != "" || !waitsForPeers {
 		s.watchdog.Reset(now)
 	}
-	if waitsForRoom {
+	if hindrance != "" {
 		s.lateWatchdog.Reset(now)
 	}
-	if tr.heardEnough(allKnown) && !tr.stillServed(waitsForPeers) {
+	heardEnough := tr.heardEnough(allKnown)
+	s.awaited = cmp.Or(hindrance, tr.awaitedOfPeers(heardEnough))
+	if heardEnough && !tr.stillServed(waitsForPeers) {
 		tr.concludeStart()
 	}
 }
@@ -162,7 +166,10 @@ func (tr *Tracker) concludeStart() {
 		tr.start.doubts = true
 	case tr.cutOff() || tr.deserted() && tr.memory.FinalCheckBefore(now-cutOffAfter):
 		tr.BeginStart(CutOff) // the answers are too old to be ready on
-	case tr.restsOnOthers() && tr.memory.AwaitsFinalCheck() || tr.deserted() || !tr.storeAllowsEnd():
+	case tr.restsOnOthers() && tr.memory.AwaitsFinalCheck() || tr.deserted():
+		tr.start.awaited = AwaitsAnswers
+	case !tr.storeAllowsEnd():
+		tr.start.awaited = cmp.Or(when(tr.awaitsFirstCheck(), AwaitsAnswers), AwaitsDisk)
 	case tr.phase() == log.Waiting && tr.sync.WaitOver(now):
 		tr.sync.Advance(log.CaughtUp)
 		tr.admitLatecomers()
@@ -239,19 +246,19 @@ func (tr *Tracker) storeAllowsEnd() bool {
 	// Streams wait for the bases to be on disk.
 	tr.sync.NoteLocated()
 	tr.keeper.Run()
-	if !tr.node.Store.Begun() || tr.saver.Backlogged() || tr.unreadHoldsStart() {
-		return false
-	}
-	// A first memory must say whether the node counts itself, or its next initial sync could need one answer too many.
-	// The check that tells is waited for like a peer's answer.
-	s := tr.start
-	firstMemory := len(tr.node.Store.Peers()) == 0 && len(tr.node.Contacts()) > 0
-	if firstMemory && tr.node.Table.Untested() && !s.forced && !tr.sync.WaitOver(tr.node.Now()) {
+	if !tr.node.Store.Begun() || tr.saver.Backlogged() || tr.unreadHoldsStart() || tr.awaitsFirstCheck() {
 		return false
 	}
 	tr.memory.Remember()
 	tr.keeper.Run()
-	return s.forced || tr.memory.MemorySaved()
+	return tr.start.forced || tr.memory.MemorySaved()
+}
+
+// awaitsFirstCheck reports whether the node has yet to learn if it can be dialed. A first memory must say whether the node counts
+// itself, or its next initial sync could need one answer too many. The check is waited for like a peer's answer.
+func (tr *Tracker) awaitsFirstCheck() bool {
+	firstMemory := len(tr.node.Store.Peers()) == 0 && len(tr.node.Contacts()) > 0
+	return firstMemory && tr.node.Table.Untested() && !tr.start.forced && !tr.sync.WaitOver(tr.node.Now())
 }
 
 // endStart makes the node a running one.
@@ -285,9 +292,9 @@ func (tr *Tracker) endStart() {
 
 func (tr *Tracker) logStart() {
 	s := tr.start
-	tr.node.Env.Log.Debug("the node is not ready yet", "why", string(tr.Why()), "peers", len(tr.heads.Rows()), "all_present", tr.node.Table.AllPresent(),
+	tr.node.Env.Log.Debug("the node is not ready yet", "why", string(tr.Why()), "awaits", string(s.awaited), "peers", len(tr.heads.Rows()), "all_present", tr.node.Table.AllPresent(),
 		"answered", tr.heads.Count(func(r *peers.Row) bool { return r.Complete }), "counted", tr.heads.Count(tr.counts),
-		"phase", tr.phase().String(), "open_claims", s.open, "awaited", tr.wants.Len(), "stalled", s.watchdog.Stalled(tr.node.Env))
+		"phase", tr.phase().String(), "open_claims", s.open, "wants", tr.wants.Len(), "stalled", s.watchdog.Stalled(tr.node.Env))
 }
 
 // unreadHoldsStart reports whether the initial sync has to wait for a part of the store that cannot be read. The node may

@@ -1,13 +1,13 @@
 package chain_test
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -121,8 +121,35 @@ func TestScaleDown_BootstrapNodesCountThoughLeaversFillTheMemory(t *testing.T) {
 }
 
 func TestScaleDown_OtherPeersCountThoughLeaversFillTheMemory(t *testing.T) {
-	knownbug.Expect(t, "beside three ready peers")
-	forgottenAmongLeavers(t, 1)
+	t.Parallel()
+	w := idleWorld(t, 69, 1)
+	n, others := w.nodes[1], slices.Clone(w.nodes[2:])
+	slices.SortFunc(others, func(a, b *node) int {
+		return cmp.Compare(b.key.ID().Top()^n.key.ID().Top(), a.key.ID().Top()^n.key.ID().Top())
+	})
+	stayers := append([]*node{n}, others[:3]...) // the farthest, for which its memory has no room
+	for i, each := range w.nodes {
+		each.ip = netip.AddrFrom4([4]byte{44, 1, 1, byte(1 + i)})
+	}
+	n.bootstrap = chain.BootstrapAt(stayers[1].address())
+	for _, each := range w.nodes {
+		each.start()
+	}
+	w.ready(w.nodes...)
+	for i, leaver := range w.nodes {
+		if !slices.Contains(stayers, leaver) {
+			leaver.kill()
+			for _, stayer := range stayers {
+				stayer.peers[i].Stopped = true
+			}
+		}
+	}
+	w.run(10 * time.Second)
+	for range 2 { // after the first restart it no longer knows who has left
+		if n.restart(nil); !w.clock.RunUntil(time.Minute, n.Ready) {
+			t.Fatalf("beside three ready peers it says %q", n.Why())
+		}
+	}
 }
 
 // Node 3 restarts beside the others that a scale-down has left. Node 0 is its bootstrap node.

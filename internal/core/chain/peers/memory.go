@@ -117,12 +117,15 @@ func (mem *Memory) KnewSeveral() bool { return mem.several }
 // Full reports whether the memory has no room for another node.
 func (mem *Memory) Full() bool { return len(mem.others)+log.One(mem.self) == maxRemembered }
 
-// HasNewcomer reports whether the memory has room, and lacks this node or a peer that belongs in it.
+// HasNewcomer reports whether the memory lacks this node or a peer that belongs in it, and has a place for it.
 func (mem *Memory) HasNewcomer() bool {
-	if mem.Full() {
-		return false
-	}
 	lacks := func(p *peer.Peer) bool { return !slices.Contains(mem.others, store.Peer{Key: p.Key, Addr: p.Addr}) }
+	if mem.Full() {
+		inTouch := func(known store.Peer) bool {
+			return mem.contacts[known.Key] != nil && mem.contacts[known.Key].peer != nil
+		}
+		return log.Count(mem.others, inTouch) < log.Several && slices.ContainsFunc(mem.nearestLive(), lacks)
+	}
 	return !mem.self && mem.provenReachable() || slices.ContainsFunc(mem.memorable(), lacks)
 }
 
@@ -145,11 +148,24 @@ func (mem *Memory) memorable() []*peer.Peer {
 	return slices.DeleteFunc(mem.around(), func(p *peer.Peer) bool { return !mem.reachable(p) })
 }
 
+// nearestFirst sorts peers by their distance from this node.
+func (mem *Memory) nearestFirst(peers []*peer.Peer) []*peer.Peer {
+	distance := func(p *peer.Peer) uint64 { return p.ID.Top() ^ mem.node.ID.Top() }
+	slices.SortFunc(peers, func(a, b *peer.Peer) int { return cmp.Compare(distance(a), distance(b)) })
+	return peers
+}
+
+// nearestLive returns the several peers that have a place in the memory however many nearer ones have left. Ready peers of
+// one subnet make a quorum only if they are remembered. More would let two majorities of the memory miss each other.
+func (mem *Memory) nearestLive() []*peer.Peer {
+	live := mem.nearestFirst(slices.DeleteFunc(mem.memorable(), func(p *peer.Peer) bool { return p.Suspect() || p.Stopped }))
+	return live[:min(len(live), log.Several)]
+}
+
 // Majority returns the nearest peers that are worth remembering, and how many of them would be most of the network.
 // The nodes that are remembered and gone count in that, and so does this one.
 func (mem *Memory) Majority() (peers []*peer.Peer, most int) {
-	distance := func(p *peer.Peer) uint64 { return p.ID.Top() ^ mem.node.ID.Top() }
-	peers = slices.SortedFunc(slices.Values(mem.memorable()), func(a, b *peer.Peer) int { return cmp.Compare(distance(a), distance(b)) })
+	peers = mem.nearestFirst(mem.memorable())
 	peers = peers[:min(len(peers), maxRemembered)]
 	return peers, quorum.Majority(max(len(peers), len(mem.others)) + 1)
 }
@@ -199,10 +215,13 @@ func (mem *Memory) Remember() {
 		distances[p.Key] = p.Key.ID().Top() ^ mem.node.ID.Top()
 	}
 	slices.SortFunc(all, func(a, b store.Peer) int { return cmp.Compare(distances[a.Key], distances[b.Key]) })
-	peers, seen := []store.Peer{}, map[ident.Key]env.Time{}
-	for _, p := range all[:min(len(all), maxRemembered)] {
-		peers = append(peers, p)
-		seen[p.Key] = mem.seen[p.Key]
+	peers, seen, live := []store.Peer{}, map[ident.Key]env.Time{}, mem.nearestLive()
+	for _, p := range all {
+		live = slices.DeleteFunc(live, func(other *peer.Peer) bool { return other.Key == p.Key })
+		if len(peers)+len(live) < maxRemembered {
+			peers = append(peers, p)
+			seen[p.Key] = mem.seen[p.Key]
+		}
 	}
 	mem.seen, mem.unsaved = seen, peers
 	mem.takeMemory(peers)

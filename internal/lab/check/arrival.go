@@ -121,8 +121,10 @@ func (c *checker) noteLag(n *node, l lag) {
 		return
 	}
 	// A node must begin to act early to say so in time. Its peers are only a sample, so it may take a third of the nodes for most.
+	// In a real run a partition's end counts only from the next edge, and a node of the small side may have fetched the block by then.
+	edge := c.round(l.from)
 	if l.length() > deadline-notice || n == l.v.signer ||
-		l.to > l.v.at+deadline && !n.behind.covers(l.from, l.to-1) && 3*c.heldBy(l.v, n, l.from, l.from) >= 1 {
+		l.to > l.v.at+deadline && !n.behind.covers(l.from, l.to-1) && 3*c.heldBy(l.v, n, edge, edge) >= 1 {
 		n.behind = n.behind.or(l.span)
 	}
 }

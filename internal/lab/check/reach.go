@@ -126,8 +126,8 @@ func with(book *addressBook, node int) *addressBook {
 }
 
 // round moves a time up to a multiple of the tolerance, so that a real run has few edges.
-func (s *survey) round(at time.Duration) time.Duration {
-	grain := max(1, s.record.Tolerance)
+func (c *checker) round(at time.Duration) time.Duration {
+	grain := max(1, c.record.Tolerance)
 	if rounded := at.Truncate(grain); rounded >= at {
 		return rounded
 	}

@@ -144,3 +144,23 @@ func (w *world) readOnWaking(answer record.Answer) {
 	w.readyAt(5, 20*sec)
 	w.read(5, 14*sec, 4, answer)
 }
+
+// Nodes 3 to 7 miss block 4 behind a partition that ends at 20 s. Node 6 has it a moment later, before the next edge of a real run.
+func TestAHealedNodeMayBeUnreadyThoughAPeerOfItsSideWasQuicker(t *testing.T) {
+	unreadyUntil := func(until time.Duration) func(*world) {
+		return func(w *world) {
+			w.plan.Beta, w.record.Tolerance = 2, 550*ms
+			w.suffer(fault(scenario.Partition, 8*sec, 12*sec, 3, 4, 5, 6, 7))
+			w.lose(4, 3, 4, 5, 6, 7)
+			for node, at := range map[int]time.Duration{6: 20100 * ms, 3: 22 * sec, 4: 22 * sec, 7: 22 * sec, 5: 24 * sec} {
+				w.arrive(node, w.headers[4], at)
+			}
+			w.nodes[5].Ready(21*sec, false)
+			w.nodes[5].Ready(until, true)
+		}
+	}
+	tell(t, []story{
+		{"until it has the block", unreadyUntil(24 * sec), nil},
+		{"or for long after", unreadyUntil(38 * sec), breaks(check.ReadyLate)},
+	})
+}

@@ -146,7 +146,7 @@ func (c *checker) quorumInReach(n *node) (times spans) {
 }
 
 // amongMinority returns when ready peers need not make a quorum for n: most of the nodes that have run, or of the dialable
-// ones, are out of its reach. They still must after a brief pause of a ready node.
+// ones, are out of its reach. They still must after a brief pause of a ready node, until it has another cause for an initial sync.
 func (c *checker) amongMinority(n *node) (times spans) {
 	for _, withNAT := range []bool{false, true} {
 		var halves []spans // two for a node that is out of reach, and one for a node that has yet to run
@@ -162,9 +162,11 @@ func (c *checker) amongMinority(n *node) (times spans) {
 		}
 		times = times.or(atLeast(nodes+1, halves)...)
 	}
+	cutOff := slices.DeleteFunc(n.while(func(s standing) bool { return s.alone }), func(alone span) bool { return alone.length() < deadline-notice })
+	afresh := cutOff.or(n.jumps...)
 	for _, pause := range n.running.without(n.awake) {
 		if pause.length() < quorum.BriefPause-c.record.Tolerance && n.ready.contains(pause.from-1) && n.online.contains(pause.to) {
-			times = times.without(spans{{pause.to, n.online.latest(pause.to).to}})
+			times = times.without(spans{{pause.to, min(n.online.latest(pause.to).to, afresh.next(pause.to))}})
 		}
 	}
 	return times

@@ -335,20 +335,28 @@ func TestANodeWithAQuorumInReachGetsReady(t *testing.T) {
 
 // Node 5 is behind NAT, so four of the seven nodes that can be dialed are gone. It has three ready peers.
 func TestPeersInAMinorityAreAQuorumOnlyAfterABriefPause(t *testing.T) {
-	neverReadyAfter := func(kind scenario.Kind, span time.Duration) func(*world) {
+	neverReadyAfter := func(kind scenario.Kind, span time.Duration, more ...plan.Fault) func(*world) {
 		return func(w *world) {
 			w.plan.End = 60 * sec
 			w.plan.Nodes[5].NAT = true
-			w.suffer(fault(scenario.Kill, 12*sec, 0, 3, 4, 6, 7), fault(kind, 13*sec, span, 5))
+			w.suffer(append(more, fault(scenario.Kill, 12*sec, 0, 3, 4, 6, 7), fault(kind, 13*sec, span, 5))...)
 			n, memory := w.nodes[5], everyone
 			memory.At = 13*sec + span
 			n.Memories, n.Readiness = []record.Memory{memory}, n.Readiness[:len(n.Readiness)-1]
 			n.Ready(memory.At, false)
 		}
 	}
+	jump := func(at time.Duration, node int) plan.Fault {
+		return plan.Fault{Kind: plan.ClockJump, At: at, Nodes: []int{node}, Offset: time.Hour}
+	}
 	tell(t, []story{
 		{"it has restarted", neverReadyAfter(scenario.Kill, sec), nil},
 		{"or was paused for long", neverReadyAfter(scenario.Pause, 15*sec), nil},
 		{"or briefly", neverReadyAfter(scenario.Pause, 14*sec), breaks(check.NeverReady)},
+		{"briefly, and then its clock jumped", neverReadyAfter(scenario.Pause, 14*sec, jump(28*sec, 5)), nil},
+		{"its clock had jumped before", neverReadyAfter(scenario.Pause, 14*sec, jump(12500*ms, 5)), breaks(check.NeverReady)},
+		{"another node's clock jumped", neverReadyAfter(scenario.Pause, 14*sec, jump(28*sec, 2)), breaks(check.NeverReady)},
+		{"briefly, and then it was cut off", neverReadyAfter(scenario.Pause, 14*sec, fault(scenario.Partition, 28*sec, 10*sec, 5)), nil},
+		{"it was cut off only for a moment", neverReadyAfter(scenario.Pause, 14*sec, fault(scenario.Partition, 28*sec, 2*sec, 5)), breaks(check.NeverReady)},
 	})
 }

@@ -59,6 +59,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
 | [crowds](crowds.md) | thousands of callers at a bootstrap node, and the pings after a mass failure |
 | [restart-of-a-machine](restart-of-a-machine.md) | the handshakes of 80 nodes that restart on eight cores |
+| [one-wait](one-wait.md) | the type that waits share, what a start says it waits for, and the schedules that assert both |
 | [cheap-meetings](cheap-meetings.md) | where a start's packets go, pacing its dials, and the wait beside the fetch |
 | [upkeep-gives-way](upkeep-gives-way.md) | why the block after a mass restart or a heal was slow, and what pauses for it |
 | [speed-at-scale](speed-at-scale.md) | the machines' floor, and where the time goes after faults and in the storm |
@@ -336,7 +337,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `sustained-rate-switches` | `54797c30` | [sustained-rate](sustained-rate.md) |
 | `claim-by-lag`, `wait-for-the-slowest` | `8283eae6` | [overload](overload.md) |
 | `catch-up-under-a-guard` | `cdfad283` | [catch-up-trips-a-known-guard](bugs/catch-up-trips-a-known-guard.md) |
-| `brief-pause-covers-one-start`, `top-ups-of-an-only-relay` | `db7425c5` | [fresh-schedules](fresh-schedules.md) |
+| `top-ups-of-an-only-relay` | `db7425c5` | [fresh-schedules](fresh-schedules.md) |
 | `refute-a-jam` | `5b9430a5` | [jitter-and-a-partition-look-like-a-jam](bugs/jitter-and-a-partition-look-like-a-jam.md) |
 | `carried-search-stays-narrow` | `e3e5f027` | [skipped-block-sought-without-pause](bugs/skipped-block-sought-without-pause.md) |
 | `await-the-seal` | `d704a913` | [joiner-takes-blocks-before-the-seal](bugs/joiner-takes-blocks-before-the-seal.md) |

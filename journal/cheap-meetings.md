@@ -58,7 +58,7 @@ Without a shortage of CPU, and without votes:
 | 1,000, the final build | 709 of 720 | 0.39 to 0.42 | 0.38 to 0.41 | 2.3 |
 | 10,000, with the first four changes | 7,158 of 7,200 | 0.42 to 0.48 | 0.40 to 0.46 | 6.1 |
 
-The larger run took over an hour of CPU and 21 GB or more. **It had one violation, which is not traced.** One start of 10,000 ended 4.4 s after its quorum, with no recorded answer from a node that a peer had named.
+The larger run took over an hour of CPU and 21 GB or more. **It had one violation,** which was [the simulator's own](bugs/wait-begins-in-the-past.md). One start of 10,000 ended 4.4 s after its quorum, with no recorded answer from a node that a peer had named.
 The two had a session, and no block was missing. So soon a start ends only if every row is complete. Either the record missed that answer, or the row was lost.
 
 ## A new network keeps the later wait

@@ -21,9 +21,9 @@ The aim was at most 5 failures of 7,500. **It is missed: 15 failed.** The sweep 
 ### The checker after a brief pause
 
 A node may go on among outnumbered peers after a pause of under 15 s. The checker applies that for the rest of the node's life, also to a later start that follows a jump of the clock or a time alone.
-The product cannot tell such a jump from a long sleep, and rightly wants a quorum. `alternatives/brief-pause-covers-one-start.patch` ends the demand at the next such cause, and all six pass.
+The product cannot tell such a jump from a long sleep, and rightly wants a quorum. A patch ends the demand at the next such cause, and all six pass.
 
-It asks less than before, and no second reader has judged it, so it is not in. With it and today's fix, eight of the 7,500 would fail, which still misses the aim.
+It asks less than before, and was taken in [only later](changed-checks.md#changed-with-the-rule), in a narrower form. With it and today's fix, eight of the 7,500 would fail, which still misses the aim.
 
 ### A fix that is not in
 

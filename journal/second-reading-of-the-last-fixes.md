@@ -41,7 +41,7 @@ A key does not count as over its rate while its first draft is being saved. For 
 | Four lists of open schedules became `OpenCauses`. | Stricter. No seed is missing, and each cause must fail by itself. Four seeds of refused casts now run only with `-long`, and three of them may also be late in readiness. |
 | Seed 4 of the streamed blocks, and seed 2162, must pass. | Stricter. |
 | `OverloadWithPausesCostsOnlyTime` had traded seed `7o` for `10o`, with no reason given. | `7o` passes, and is back beside it. |
-| [`brief-pause-covers-one-start`](alternatives/brief-pause-covers-one-start.patch), a patch for the checker | It looks right: a node that has to start afresh needs a quorum again. But it widens an excuse, and no bug was planted to show that it hides none. It stays a patch. |
+| `brief-pause-covers-one-start`, a patch for the checker | It looks right: a node that has to start afresh needs a quorum again. But it widens an excuse, and no bug was planted to show that it hides none. It was taken in [later](changed-checks.md#changed-with-the-rule), with such cases. |
 
 ## Tests that failed by chance
 

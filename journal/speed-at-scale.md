@@ -121,4 +121,4 @@ The last were on machines that their hosts starved. Calm blocks on sound machine
 ### A start that ended too soon
 
 In `all-restart`, one node of 10,000 was ready 4.39 s after the answer that made its quorum, with one peer silent. The checker allows 5 s, less half a second of tolerance. [The simulator](cheap-meetings.md) had shown one such start too.
-The node's machine was starved, and its answers of that moment came in bursts 0.1 s apart. A node's clock stands still during a turn, so we suspect a turn of 0.6 s, and a wait that counted from its beginning. That is not confirmed.
+The node's machine was starved, and its answers of that moment came in bursts 0.1 s apart. A node's clock stands still during a turn, so we suspect a turn of 0.6 s, and a wait that counted from its beginning. It was [traced and fixed](bugs/wait-begins-in-the-past.md) later.

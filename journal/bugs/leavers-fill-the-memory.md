@@ -1,4 +1,4 @@
-# Partly open: one restart after a large scale-down hung
+# One restart after a large scale-down hung
 
 **Found by** a tester (a model), on real nodes, while it tried to break a fix.
 
@@ -12,14 +12,20 @@ Peers of one subnet count once, unless they are remembered. Nodes that had left 
 
 ## Fix
 
-Bootstrap nodes count by key, remembered or not, and use up no subnet.
+Bootstrap nodes count by key, remembered or not, and use up no subnet. The three nearest live peers always have a place in the memory, and get it at once.
 
-With fewer than two other bootstrap nodes among those that stay, it is open. Left to try: forget a peer that has left cleanly as soon as a live one needs its place.
+## Other options
+
+Neither was built.
+
+- Giving every live peer the place of one that has left cleanly. A clean stop may be half of a restart. If 150 of 200 stop, the other 50 would soon be most of each other's memories, and could later start without the 150.
+- Giving the three places only for peers that said they were stopping. A node forgets that at its restart, so its second restart would hang.
 
 ## Test
 
-`TestScaleDown_BootstrapNodesCountThoughLeaversFillTheMemory`, which failed before. `TestScaleDown_OtherPeersCountThoughLeaversFillTheMemory` is expected to fail. The tester's script passes.
+`TestScaleDown_BootstrapNodesCountThoughLeaversFillTheMemory` and `TestScaleDown_OtherPeersCountThoughLeaversFillTheMemory`, which failed before.
+The second used to plant the memory in the store. It now lets 65 of 69 nodes leave, and restarts twice.
 
 ## Cost
 
-None known.
+Up to three of the 33 answers that are most of a full memory can come from peers that were not among the 64 nearest.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/core/chain/catchup"
 	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -59,6 +60,14 @@ func TestEachTroubleGetsItsNoteAndAHealthyNodeNone(t *testing.T) {
 		if got := strings.Join(codes, " "); got != c.want {
 			t.Errorf("got %q, want %q", got, c.want)
 		}
+	}
+}
+
+func TestAStartSaysWhatItWaitsFor(t *testing.T) {
+	var starting Report
+	starting.Chain.Awaited = catchup.AwaitsJudge
+	if notes := diagnose(&starting, &starting, chain.Behind); !strings.HasSuffix(notes[0].Text, "Its start waits for its judge of blocks.") {
+		t.Error(notes)
 	}
 }
 

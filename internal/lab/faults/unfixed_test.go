@@ -56,7 +56,7 @@ var openCauses = []struct {
 	{"greedy-burst", "142000628f 3094f", slow},
 	{"unserved-block", "191101354f 191100273f 168 168u 2028 2034", slow},
 	{"published-again", "501100539f 61000320f 61000320fx 61000320ft 61000320fs", slow},
-	{"briefly-unready", "501004028 181100555f 401000005vrlstxu 171000858 91200058vrlstxu", []check.Rule{check.ReadyLate, check.VotesRefused}},
+	{"briefly-unready", "501004028 501004535 181100555f 401000005vrlstxu 171000858 91200058vrlstxu", []check.Rule{check.ReadyLate, check.VotesRefused}},
 	{"one-listener", "191200515vu 191200846v 191200515v 181200860v 181003433 181003613", []check.Rule{check.ReadyLate, check.VotesRefused}},
 	{"wrong-clocks", "191200245v 1086vrlu 91200073vrlstxu", []check.Rule{check.VotesRefused}},
 	{"udp-lost", "1027vrlu 1027vrltu 1027vxu 1027vrxu", []check.Rule{check.VotesRefused}},
@@ -64,7 +64,7 @@ var openCauses = []struct {
 	{"only-relay", "501100315f 1061vrlu 502000238vrlstxu", mean},
 	{"relays-on-tcp", "401000042vrlstxu 401000077vrlstxu 502000018vrlstxu 82u 2013tu 9754u", mean},
 	{"called-by-tcp", "502000013vrlstxu", mean},
-	{"checker", "501000323 501001933 501003548 501004535 501400023h 501200339vrl 501003915 191400022h", slow},
+	{"checker", "501003915 191400022h", slow},
 }
 
 var (

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/quorum"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
@@ -38,6 +39,7 @@ type node struct {
 	unlisted map[int]spans
 	clockOff spans           // its wall clock is wrong
 	jumps    spans           // the moments at which its wall clock jumped
+	leaps    spans           // those at which it went so far ahead that it cannot be told from a long pause
 	flips    []time.Duration // the flipped bits that no lost block has been put down to
 	unlinks  []time.Duration
 	stays    []stay // whom it could reach, in order of time
@@ -97,6 +99,9 @@ func (n *node) replay(end time.Duration) {
 		n.cheats = n.cheats || !honest
 		if s.ClockOffset != offset {
 			n.jumps.extend(span{at, at + 1})
+			if s.ClockOffset-offset >= quorum.BriefPause {
+				n.leaps.extend(span{at, at + 1})
+			}
 			offset = s.ClockOffset
 		}
 		for _, producer := range s.Unlisted {

@@ -163,9 +163,10 @@ func (c *checker) amongMinority(n *node) (times spans) {
 		times = times.or(atLeast(nodes+1, halves)...)
 	}
 	cutOff := slices.DeleteFunc(n.while(func(s standing) bool { return s.alone }), func(alone span) bool { return alone.length() < deadline-notice })
-	afresh := cutOff.or(n.jumps...)
+	afresh := cutOff.or(n.leaps...)
 	for _, pause := range n.running.without(n.awake) {
-		if pause.length() < quorum.BriefPause-c.record.Tolerance && n.ready.contains(pause.from-1) && n.online.contains(pause.to) {
+		brief := pause.length() < quorum.BriefPause-c.record.Tolerance && !n.leaps.meets(pause.from, pause.to)
+		if brief && n.ready.contains(pause.from-1) && n.online.contains(pause.to) {
 			times = times.without(spans{{pause.to, min(n.online.latest(pause.to).to, afresh.next(pause.to))}})
 		}
 	}

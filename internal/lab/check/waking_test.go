@@ -346,16 +346,18 @@ func TestPeersInAMinorityAreAQuorumOnlyAfterABriefPause(t *testing.T) {
 			n.Ready(memory.At, false)
 		}
 	}
-	jump := func(at time.Duration, node int) plan.Fault {
-		return plan.Fault{Kind: plan.ClockJump, At: at, Nodes: []int{node}, Offset: time.Hour}
+	jump := func(at time.Duration, node int, by time.Duration) plan.Fault {
+		return plan.Fault{Kind: plan.ClockJump, At: at, Nodes: []int{node}, Offset: by}
 	}
 	tell(t, []story{
 		{"it has restarted", neverReadyAfter(scenario.Kill, sec), nil},
 		{"or was paused for long", neverReadyAfter(scenario.Pause, 15*sec), nil},
 		{"or briefly", neverReadyAfter(scenario.Pause, 14*sec), breaks(check.NeverReady)},
-		{"briefly, and then its clock jumped", neverReadyAfter(scenario.Pause, 14*sec, jump(28*sec, 5)), nil},
-		{"its clock had jumped before", neverReadyAfter(scenario.Pause, 14*sec, jump(12500*ms, 5)), breaks(check.NeverReady)},
-		{"another node's clock jumped", neverReadyAfter(scenario.Pause, 14*sec, jump(28*sec, 2)), breaks(check.NeverReady)},
+		{"briefly, and then its clock jumped", neverReadyAfter(scenario.Pause, 14*sec, jump(28*sec, 5, time.Hour)), nil},
+		{"it jumped during the pause", neverReadyAfter(scenario.Pause, 14*sec, jump(20*sec, 5, time.Hour)), nil},
+		{"it jumped back", neverReadyAfter(scenario.Pause, 14*sec, jump(28*sec, 5, -time.Hour)), breaks(check.NeverReady)},
+		{"its clock had jumped before", neverReadyAfter(scenario.Pause, 14*sec, jump(12500*ms, 5, time.Hour)), breaks(check.NeverReady)},
+		{"another node's clock jumped", neverReadyAfter(scenario.Pause, 14*sec, jump(28*sec, 2, time.Hour)), breaks(check.NeverReady)},
 		{"briefly, and then it was cut off", neverReadyAfter(scenario.Pause, 14*sec, fault(scenario.Partition, 28*sec, 10*sec, 5)), nil},
 		{"it was cut off only for a moment", neverReadyAfter(scenario.Pause, 14*sec, fault(scenario.Partition, 28*sec, 2*sec, 5)), breaks(check.NeverReady)},
 	})

@@ -334,6 +334,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Peers that had pruned a number counted as holders of its sibling (open)](pruned-peers-count-as-holders-of-a-sibling.md)
 - [One restart after a large scale-down hung](leavers-fill-the-memory.md)
 - [A start's wait for silent peers began in the past](wait-begins-in-the-past.md)
+- [A trusted node read all former keys every second](trusted-node-restates-every-key.md)
 - [The checker called healed nodes unready for nothing](checker-blames-healed-nodes.md)
 - [A node with a stale list said that it was catching up](stale-list-is-called-catching-up.md)
 - [A new node blamed an honest producer when a minority gave its backlog too low an age](backlog-with-too-low-an-age.md)

@@ -11,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // statement is what this node, if it is trusted, says of the keys that have left. Each change has a revision, so that the
@@ -23,6 +24,7 @@ type statement struct {
 	// omitted counts the keys that are sealed or have retained blocks, and have found no room.
 	omitted   int
 	refreshed env.Time
+	mark      store.DeparturesMark // of then
 	// placed has the states that are not withdrawn, or is nil until somebody needs them. It is replaced, and never changed.
 	placed keyTable
 
@@ -49,13 +51,23 @@ func (ag *Agreement) Omitted() int {
 	return ag.statement.omitted
 }
 
-// refresh gives a new revision to each key whose state has changed. It does so once a tick at most, unless the lists have changed.
+// refresh brings the statement up to date. It does so once a tick at most, unless the lists have changed.
 func (ag *Agreement) refresh() {
 	st, now := &ag.statement, ag.node.Now()
 	if st.candidates != nil && now-st.refreshed < log.TickEvery {
 		return
 	}
-	if st.refreshed, st.placed = now, nil; st.candidates == nil {
+	changed, mark := ag.node.Store.DeparturesChanged(st.mark)
+	if st.refreshed, st.mark = now, mark; changed || st.candidates == nil {
+		ag.restate()
+	}
+	ag.listReused()
+}
+
+// restate gives a new revision to each key whose state has changed. It reads them all.
+func (ag *Agreement) restate() {
+	st, now := &ag.statement, ag.node.Now()
+	if st.placed = nil; st.candidates == nil {
 		st.candidates = ag.listCandidates()
 	}
 	if st.run == 0 || len(st.states) > 2*maxStated { // a new run has no withdrawn keys
@@ -96,7 +108,6 @@ func (ag *Agreement) refresh() {
 		st.states = append(st.states, s)
 	}
 	ag.dateSeals()
-	ag.listReused()
 }
 
 // byPlace returns the states that stand.

@@ -24,22 +24,27 @@ func trimFormer(former []Key, known formerKeys, grace time.Duration) []Key {
 	if len(former) <= MaxMembers {
 		return former
 	}
-	since := make(map[Key]time.Duration, len(former))
-	for _, key := range former {
-		since[key] = known.SinceLeft(key)
+	since, oldestFirst := make([]time.Duration, len(former)), make([]int, 0, len(former)) // places in former
+	for i, key := range former {
+		if since[i] = known.SinceLeft(key); known.Count(key) == 0 {
+			oldestFirst = append(oldestFirst, i)
+		}
 	}
-	oldestFirst := slices.DeleteFunc(slices.Clone(former), func(key Key) bool { return known.Count(key) > 0 })
-	slices.SortStableFunc(oldestFirst, func(a, b Key) int { return cmp.Compare(since[b], since[a]) })
-	for _, key := range oldestFirst {
-		if len(since) <= MaxMembers || len(since) <= maxFormer && since[key] < grace {
+	slices.SortFunc(oldestFirst, func(a, b int) int { return cmp.Or(cmp.Compare(since[b], since[a]), a-b) })
+	forgotten, left := make([]bool, len(former)), len(former)
+	for _, i := range oldestFirst {
+		if left <= MaxMembers || left <= maxFormer && since[i] < grace {
 			break
 		}
-		delete(since, key)
+		forgotten[i], left = true, left-1
 	}
-	return slices.DeleteFunc(former, func(key Key) bool {
-		_, kept := since[key]
-		return !kept
-	})
+	kept := former[:0]
+	for i, key := range former {
+		if !forgotten[i] {
+			kept = append(kept, key)
+		}
+	}
+	return kept
 }
 
 // saveDropped adds to the keys that no list names those producers that have left the lists since the last change or the

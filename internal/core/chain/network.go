@@ -28,8 +28,9 @@ func (c *Chain) relist() {
 	changed := !c.node.Network.SameProducers(n)
 	if changed {
 		c.catchup.Tracker.ListsChanged()
-		old := c.node.Network // each list by itself is sorted already
-		defer c.locate(sumOf(keysOf(n)), slices.Concat(old.Unlisted(n.Producers), old.Unlisted(n.Departed())))
+		added, dropped := changedKeys(c.node.Network, n)
+		c.listSum += sumOf(added) + sumOf(retiredKeys(n)) - sumOf(dropped) - sumOf(retiredKeys(c.node.Network))
+		defer c.locate(append(added, c.node.Network.Unlisted(retiredKeys(n))...))
 	}
 	earlier := c.node.Network.Producers
 	c.node.Network = n
@@ -60,23 +61,39 @@ func (c *Chain) relist() {
 
 // locateAtOpen is locate for the keys that were listed during a stop. The store has only a sum of the earlier ones, so any may be new.
 func (c *Chain) locateAtOpen() {
-	keys := keysOf(c.node.Network)
-	if sum := sumOf(keys); sum != c.node.Store.Located() {
-		c.locate(sum, keys)
+	n := c.node.Network
+	keys := slices.Concat(n.Producers, n.Former, retiredKeys(n))
+	if c.listSum = sumOf(keys); c.listSum != c.node.Store.Located() {
+		c.locate(keys)
 	}
 }
 
-// locate follows a change to lists with a sum. If the node had settled where histories begin, and has no header of an added key, it asks again.
-func (c *Chain) locate(sum uint64, added []ident.Key) {
-	c.catchup.Bases.NoteLists(sum)
+// locate follows a change of the lists. If the node had settled where histories begin, and has no header of an added key, it asks again.
+func (c *Chain) locate(added []ident.Key) {
+	c.catchup.Bases.NoteLists(c.listSum)
 	unknown := func(key ident.Key) bool { return c.node.Store.Latest(key) == nil }
 	if (c.node.Store.Begun() || c.node.Sync.Located()) && slices.ContainsFunc(added, unknown) {
 		c.catchup.Bases.LocateListed()
 	}
 }
 
-// keysOf returns the keys whose histories a network has.
-func keysOf(n *network.Network) []ident.Key { return slices.Concat(n.Producers, n.Departed()) }
+// changedKeys returns the keys that have joined the producers and former ones together, and those that have left them.
+func changedKeys(old, n *network.Network) (added, dropped []ident.Key) {
+	newProducers, noProducers := ident.Differences(n.Producers, old.Producers)
+	newFormer, noFormer := ident.Differences(n.Former, old.Former)
+	newProducers, noFormer = ident.Differences(newProducers, noFormer)
+	newFormer, noProducers = ident.Differences(newFormer, noProducers)
+	return append(newProducers, newFormer...), append(noFormer, noProducers...)
+}
+
+// retiredKeys returns the key of each retired entry.
+func retiredKeys(n *network.Network) []ident.Key {
+	keys := make([]ident.Key, len(n.Retired))
+	for i := range n.Retired {
+		keys[i] = n.Retired[i].Key
+	}
+	return keys
+}
 
 // sumOf does not depend on the order of the keys.
 func sumOf(keys []ident.Key) (sum uint64) {

@@ -363,8 +363,8 @@ func TestTrustedList_HostileRangesProlongNoStart(t *testing.T) {
 	})
 	a.trusted[3].kill()
 	a.trusted[4].kill()
-	if took := a.plain.timeToReady(memfs.New()); took > 2*log.AnswerWait || answers == 0 || len(a.plain.Network().Departed()) > 0 {
-		t.Errorf("after %d answers and %v the node has the keys %v", answers, took, a.plain.Network().Departed())
+	if took := a.plain.timeToReady(memfs.New()); took > 2*log.AnswerWait || answers == 0 || len(a.plain.Network().Former)+len(a.plain.Network().Retired) > 0 {
+		t.Errorf("after %d answers and %v the node has the keys %v", answers, took, a.plain.Network().Members())
 	}
 }
 

@@ -40,8 +40,12 @@ func (m *Monitor) twinNotes() []Note {
 func (n Node) retiredNotes(s *chain.Status) (notes []Note) {
 	caughtUp := s.Ready && s.BacklogBlocks == 0
 	for _, r := range n.Network.Retired {
+		last := n.Store.Latest(r.Key)
+		if last == nil {
+			continue
+		}
 		declined := slices.ContainsFunc(s.Declined, func(d chain.Declined) bool { return d.Header.Producer == r.Key })
-		if last := n.Store.Latest(r.Key); caughtUp && !declined && last != nil && last.Seq < r.Seq {
+		if caughtUp && !declined && last.Seq < r.Seq {
 			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file or the members retire %s at block %d, but the last block that this node "+
 				"has found is %d. If no node that is away has a later one, mend the entry.", r.Key, r.Seq, last.Seq)})
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -60,7 +61,10 @@ func (r Retired) Names(h *block.Header) bool {
 
 // Compare orders entries by key, and those of one key from the highest number down.
 func (r Retired) Compare(other Retired) int {
-	return cmp.Or(r.Key.Compare(other.Key), cmp.Compare(other.Seq, r.Seq), slices.Compare(r.Hash[:], other.Hash[:]), cmp.Compare(r.Lineage, other.Lineage))
+	if r.Key != other.Key {
+		return r.Key.Compare(other.Key)
+	}
+	return cmp.Or(cmp.Compare(other.Seq, r.Seq), slices.Compare(r.Hash[:], other.Hash[:]), cmp.Compare(r.Lineage, other.Lineage))
 }
 
 // Check refuses an entry that is incomplete.
@@ -104,13 +108,43 @@ func (so retirements) add(r Retired) error {
 
 // JoinRetired returns the entries of some lists, sorted. If one seals a key, its unsealed entries do not count.
 func JoinRetired(lists ...[]Retired) []Retired {
-	all, sealed := slices.Concat(lists...), map[ident.Key]bool{}
-	for _, r := range all {
-		sealed[r.Key] = sealed[r.Key] || r.Sealed
-	}
-	all = slices.DeleteFunc(all, func(r Retired) bool { return sealed[r.Key] && !r.Sealed })
+	all := slices.Concat(lists...)
 	slices.SortFunc(all, Retired.Compare)
-	return slices.Compact(all)
+	joined := all[:0]
+	for len(all) > 0 {
+		own := leadingEntries(all, all[0].Key)
+		sealed := slices.ContainsFunc(own, func(r Retired) bool { return r.Sealed })
+		for _, r := range own {
+			if r.Sealed == sealed {
+				joined = append(joined, r)
+			}
+		}
+		all = all[len(own):]
+	}
+	return slices.Compact(joined)
+}
+
+// EntriesOf returns a key's part of what JoinRetired has returned, or nil.
+func EntriesOf(joined []Retired, key ident.Key) []Retired {
+	first := sort.Search(len(joined), func(i int) bool { return !joined[i].Key.Less(&key) })
+	return leadingEntries(joined[first:], key)
+}
+
+func leadingEntries(entries []Retired, key ident.Key) (own []Retired) {
+	for i := 0; i < len(entries) && entries[i].Key == key; i++ {
+		own = entries[: i+1 : i+1]
+	}
+	return own
+}
+
+// RetiredKeys returns the keys of some entries, sorted and without repeats.
+func RetiredKeys(entries []Retired) []ident.Key {
+	keys := make([]ident.Key, len(entries))
+	for i := range entries {
+		keys[i] = entries[i].Key
+	}
+	slices.SortFunc(keys, ident.Key.Compare)
+	return slices.Compact(keys)
 }
 
 // fileRetired is a Retired in a network file.
@@ -143,7 +177,7 @@ func (n *Network) retire(entry fileRetired, earlier retirements) error {
 	switch {
 	case n.IsProducer(r.Key):
 		return errors.New("its key is in producers too: remove it there")
-	case has(n.Former, r.Key):
+	case ident.Has(n.Former, r.Key):
 		return errors.New("its key is in former too: remove it there")
 	}
 	n.Retired = append(n.Retired, r)
@@ -159,7 +193,7 @@ func (n *Network) takeDeparted(f *file) error {
 	if i := slices.IndexFunc(former, n.IsProducer); i >= 0 {
 		return fmt.Errorf("former, entry %d: it is in producers too: remove it there", i+1)
 	}
-	n.Former = sorted(former)
+	n.Former = ident.Sorted(former)
 	earlier := retirements{}
 	for i, entry := range f.Retired {
 		if err := n.retire(entry, earlier); err != nil {

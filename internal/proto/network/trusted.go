@@ -63,5 +63,5 @@ func KeysOf(nodes []Trusted) []ident.Key {
 	for _, t := range nodes {
 		keys = append(keys, t.Key)
 	}
-	return sorted(keys)
+	return ident.Sorted(keys)
 }

@@ -197,7 +197,7 @@ func (w *watermark) at(h *history, clock time.Duration) uint64 {
 func (s *Store) notesUnwritten() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return !slices.Equal(s.space.tenures, s.writtenTenures) || s.space.cutOffUntil != s.writtenCutOff || len(s.index.departures.unwritten) > 0 ||
+	return !slices.Equal(s.space.tenures, s.writtenTenures) || s.space.cutOffUntil != s.writtenCutOff || s.index.departures.unwritten.len() > 0 ||
 		!slices.Equal(s.unspread, s.writtenUnspread)
 }
 

@@ -16,13 +16,16 @@ import (
 // departures is the table of the keys that have left the producers, and what the journal lacks of it.
 // There may be hundreds of thousands, most of them without a block.
 type departures struct {
-	byKey map[ident.Key]departure
+	byKey keyTable[*departure] // whose values never change
+	// shared is the last departure with only a term. All the keys of one change point to it.
+	shared *departure
 	// returned has the keys that have been producers since their last seals. It outlasts their entries.
-	returned map[ident.Key]bool
+	returned keyTable[struct{}]
 	// former is the list that NoteLists last saw. notOnlyFormer has the keys that then had a state for another reason, and is nil before its first call.
 	former, notOnlyFormer []ident.Key
+	change                *listChange // nil once all its keys are reviewed
 	// unwritten has the revision of each entry that the journal lacks, or is to lose.
-	unwritten map[ident.Key]uint64
+	unwritten keyTable[uint64]
 	revision  uint64
 	// due has, sorted, the times of sealing that the journal's clock has not reached.
 	due []time.Duration
@@ -57,41 +60,48 @@ type storedTerm struct {
 	Keys []byte `json:"keys"`
 }
 
+// find returns a key's entry, or the zero one.
+func (d *departures) find(key ident.Key) (state departure, left bool) {
+	if entry, left := d.byKey.get(key); left {
+		return *entry, true
+	}
+	return departure{}, false
+}
+
+func (d *departures) of(key ident.Key) departure {
+	state, _ := d.find(key)
+	return state
+}
+
 // set changes an entry, and notes that the journal lacks it.
 func (d *departures) set(key ident.Key, state departure) {
-	if d.unwritten == nil {
-		d.unwritten = map[ident.Key]uint64{}
-	}
-	d.revision++
-	d.unwritten[key], d.kept = d.revision, true
+	d.revision, d.kept = d.revision+1, true
+	d.unwritten.set(key, d.revision)
 	d.enter(key, state)
 }
 
 // setReturned notes a key's return, and that the journal lacks it.
 func (d *departures) setReturned(key ident.Key) {
-	d.set(key, d.byKey[key])
-	d.enterReturned(key)
-}
-
-func (d *departures) enterReturned(key ident.Key) {
-	if d.returned == nil {
-		d.returned = map[ident.Key]bool{}
-	}
-	d.returned[key] = true
+	d.set(key, d.of(key))
+	d.returned.set(key, struct{}{})
 }
 
 func (d *departures) enter(key ident.Key, state departure) {
 	if state.sealedForGood() {
-		delete(d.returned, key)
+		d.returned.delete(key)
 	}
 	if state.SealAt == 0 {
-		delete(d.byKey, key)
+		d.byKey.delete(key)
 		return
 	}
-	if d.byKey == nil {
-		d.byKey = map[ident.Key]departure{}
+	if state.ends != nil || state.witness != nil {
+		d.byKey.set(key, new(state))
+	} else {
+		if d.shared == nil || d.shared.term != state.term {
+			d.shared = new(state)
+		}
+		d.byKey.set(key, d.shared)
 	}
-	d.byKey[key] = state
 	if i, found := slices.BinarySearch(d.due, state.SealAt); !found {
 		d.due = slices.Insert(d.due, i, state.SealAt)
 	}
@@ -103,22 +113,21 @@ func (d *departures) stored(whole bool, clock time.Duration) *storedDepartures {
 		return nil
 	}
 	s := &storedDepartures{Paused: max(d.writtenPaused, d.paused-max(0, d.pausedTo-clock)), revision: d.revision}
-	keys, returned, names := maps.Keys(d.unwritten), maps.Keys(d.unwritten), d.namesToWrite(whole)
+	keys, returned, names := d.unwritten.keys(), d.unwritten.keys(), d.namesToWrite(whole)
 	if whole {
-		keys, returned = maps.Keys(d.byKey), maps.Keys(d.returned)
+		keys, returned = d.byKey.keys(), d.returned.keys()
 	}
 	if whole || d.agreedUnwritten {
 		s.Agreed = append([]network.Retired{}, d.agreed...)
 	}
 	for key := range returned {
-		if d.returned[key] {
+		if d.returned.has(key) {
 			s.Returned = append(s.Returned, key)
 		}
 	}
-	slices.SortFunc(s.Returned, ident.Key.Compare)
 	places := map[term]int{}
-	for _, key := range slices.SortedFunc(keys, ident.Key.Compare) {
-		state := d.byKey[key]
+	for key := range keys {
+		state := d.of(key)
 		if _, found := places[state.term]; !found {
 			places[state.term], s.Terms = len(s.Terms), append(s.Terms, storedTerm{term: state.term})
 		}
@@ -156,15 +165,15 @@ func (d *departures) load(change heads) {
 		}
 	}
 	for _, key := range s.Returned {
-		d.enterReturned(key)
+		d.returned.set(key, struct{}{})
 	}
 	for _, end := range s.Ends {
-		state := d.byKey[end.Key]
+		state := d.of(end.Key)
 		state.ends = append(state.ends, end)
 		d.enter(end.Key, state)
 	}
 	for _, h := range parseHeaders(s.Witnesses) {
-		state := d.byKey[h.Producer]
+		state := d.of(h.Producer)
 		state.witness = h
 		d.enter(h.Producer, state)
 	}
@@ -180,10 +189,13 @@ func (d *departures) noteWritten(s *storedDepartures, clock time.Duration) {
 	if s.Agreed != nil && (!d.agreedUnwritten || slices.Equal(s.Agreed, d.agreed)) {
 		d.agreed, d.agreedUnwritten = s.Agreed, false
 	}
-	maps.DeleteFunc(d.unwritten, func(_ ident.Key, revision uint64) bool { return revision <= s.revision })
-	if len(d.unwritten) == 0 {
-		d.unwritten = nil // a map that was large is slow to walk
+	var later keyTable[uint64]
+	for key, revision := range d.unwritten.all() {
+		if revision > s.revision {
+			later.set(key, revision)
+		}
 	}
+	d.unwritten = later
 	if d.forgottenAt <= s.revision {
 		d.forgotten = nil
 	}
@@ -192,9 +204,9 @@ func (d *departures) noteWritten(s *storedDepartures, clock time.Duration) {
 }
 
 // newTerm returns that of a key which the table lacks. An earlier release may have known the key by its name.
-func (d *departures) newTerm(key ident.Key, clock, retention time.Duration) term {
-	at := cmp.Or(d.byName[nameOf(key)], clock-d.paused+retention)
-	return term{Left: min(clock, at+d.paused-retention), SealAt: at}
+func (d *departures) newTerm(key ident.Key, clock, paused, retention time.Duration) term {
+	at := cmp.Or(d.byName[nameOf(key)], clock-paused+retention)
+	return term{Left: min(clock, at+paused-retention), SealAt: at}
 }
 
 // NoteAgreed takes the entries that most trusted nodes have added to the lists. One with only a key stands for a former key.
@@ -218,7 +230,7 @@ func (s *Store) DeparturesUnwritten(now env.Time) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	d := &s.index.departures
-	return len(d.unwritten)+len(d.forgotten) > 0 || d.agreedUnwritten || len(d.due) > 0 && d.due[0] <= s.epoch+now-d.paused
+	return d.change != nil || d.unwritten.len()+len(d.forgotten) > 0 || d.agreedUnwritten || len(d.due) > 0 && d.due[0] <= s.epoch+now-d.paused
 }
 
 // SyncDepartures ends DeparturesUnwritten.
@@ -239,8 +251,11 @@ func (s *Store) sealsDue() bool {
 	return len(s.index.departures.due) > 0
 }
 
-func (s *Store) allDepartures() *storedDepartures {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.index.departures.stored(true, s.index.clock)
+// storedDepartures works on a copy of the table, so that the event loop does not wait for the lock. The caller holds writing.
+func (s *Store) storedDepartures(whole bool) *storedDepartures {
+	s.lockAllReviewed()
+	d, clock := s.index.departures, s.index.clock
+	d.byKey, d.returned, d.unwritten = d.byKey.clone(), d.returned.clone(), d.unwritten.clone()
+	s.mu.Unlock()
+	return d.stored(whole, clock)
 }

@@ -63,8 +63,9 @@ func (d *departures) loadNames(stored map[time.Duration][]byte, whole map[uint64
 	if len(changed) == 0 {
 		return
 	}
-	for key, state := range d.byKey {
+	for _, key := range slices.Collect(d.byKey.keys()) {
 		if at, found := changed[nameOf(key)]; found {
+			state := d.of(key)
 			state.SealAt = at
 			d.enter(key, state)
 		}
@@ -83,7 +84,7 @@ func (x *index) inheritDepartures() {
 	for key, r := range d.removals {
 		left := r.Deadline - x.window + r.Unnoticed
 		at, named := d.byName[nameOf(key)]
-		if _, known := d.byKey[key]; !known && (named || !hadTable) {
+		if _, known := d.find(key); !known && (named || !hadTable) {
 			d.set(key, departure{term: term{Left: left, SealAt: cmp.Or(at, left+x.retention, -1)}})
 		}
 	}
@@ -98,9 +99,9 @@ func (d *departures) forgetNames() {
 	if len(d.byName) == 0 {
 		return
 	}
-	for key := range d.byKey {
+	for _, key := range slices.Collect(d.byKey.keys()) {
 		if _, found := d.byName[nameOf(key)]; found {
-			d.set(key, d.byKey[key]) // or the line would take it out with its name
+			d.set(key, d.of(key)) // or the line would take it out with its name
 		}
 	}
 	d.revision++

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"encoding/hex"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -107,65 +106,6 @@ func (d departure) under(entries []network.Retired, revocable bool, trusted Node
 	return d
 }
 
-// NoteLists gives each key the state that follows from new lists. revocable tells the seals that last only while they are listed.
-//
-// A key that has newly left is open for a retention. It keeps its state until it is a producer again, or is in no list,
-// is not sealed and has no header here. A key that stays a former one and no more is not looked at again, since there can be very many.
-func (s *Store) NoteLists(n *network.Network, revocable func(ident.Key) bool, now env.Time) {
-	entries, isRevocable := map[ident.Key][]network.Retired{}, map[ident.Key]bool{}
-	for _, r := range network.JoinRetired(n.Retired) {
-		entries[r.Key], isRevocable[r.Key] = append(entries[r.Key], r), r.Sealed && revocable(r.Key)
-	}
-	trusted := tagsOf(n.Trusted)
-	s.update(func() {
-		x, d, clock := s.index, &s.index.departures, s.epoch+now
-		earlier, others := d.former, d.notOnlyFormer
-		if others == nil {
-			others = slices.Collect(maps.Keys(d.byKey))
-		}
-		d.former, d.notOnlyFormer = n.Former, []ident.Key{}
-		review := func(key ident.Key, former bool) {
-			old, known := d.byKey[key]
-			own, h := entries[key], x.histories[key]
-			if !former && own == nil && (!old.sealedForGood() && (h == nil || h.latest == nil) || n.IsProducer(key)) {
-				if known {
-					x.setDeparture(key, departure{})
-				}
-				if old.sealedForGood() {
-					d.setReturned(key)
-				}
-				return
-			}
-			if !known {
-				old.term = d.newTerm(key, clock, x.retention)
-			}
-			if next := old.under(own, isRevocable[key], trusted, clock-d.paused); !known || next.term != old.term || !slices.Equal(next.ends, old.ends) {
-				x.setDeparture(key, next)
-			}
-			if !former || own != nil {
-				d.notOnlyFormer = append(d.notOnlyFormer, key)
-			}
-		}
-		for _, key := range ident.Without(n.Former, earlier) {
-			review(key, true)
-		}
-		for _, key := range ident.Without(earlier, n.Former) {
-			review(key, false)
-		}
-		others = slices.AppendSeq(slices.AppendSeq(others, maps.Keys(entries)), maps.Keys(x.histories))
-		slices.SortFunc(others, ident.Key.Compare)
-		for _, key := range slices.Compact(others) {
-			review(key, n.IsFormer(key))
-		}
-		d.forgetNames()
-		for _, r := range n.Retired {
-			if d.byKey[r.Key].Sealed && r.Seq > 1 {
-				x.edit(r.Key) // streams are owed its blocks, even if no peer has a header
-			}
-		}
-	})
-}
-
 // setDeparture changes a key's state. The zero departure makes it a listed key.
 func (x *index) setDeparture(key ident.Key, next departure) {
 	x.departures.set(key, next)
@@ -177,23 +117,23 @@ func (x *index) setDeparture(key ident.Key, next departure) {
 
 // KeyState returns a key's state.
 func (s *Store) KeyState(key ident.Key) KeyState {
-	s.mu.RLock()
+	s.rlockReviewed(key)
 	defer s.mu.RUnlock()
-	d, left := s.index.departures.byKey[key]
+	d, left := s.index.departures.find(key)
 	if !left {
 		return KeyState{Phase: KeyListed, SealAt: env.Never}
 	}
 	state := s.stateOf(&d)
-	state.Returned = s.index.departures.returned[key]
+	state.Returned = s.index.departures.returned.has(key)
 	return state
 }
 
-// EachKeyState calls each for the keys that have left, in no order, and leaves out Returned. each must not call the store.
+// EachKeyState calls each for the keys that have left, in order, and leaves out Returned. each must not call the store.
 func (s *Store) EachKeyState(each func(ident.Key, KeyState)) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for key, d := range s.index.departures.byKey {
-		each(key, s.stateOf(&d))
+	s.lockAllReviewed()
+	defer s.mu.Unlock()
+	for key, d := range s.index.departures.byKey.all() {
+		each(key, s.stateOf(d))
 	}
 }
 
@@ -211,9 +151,9 @@ func (s *Store) SealTime(key ident.Key) env.Time { return s.KeyState(key).SealAt
 // SinceLeft returns for how long the node has run since it learned that a key had left, as of its last pruning or save.
 // It is zero for a listed key.
 func (s *Store) SinceLeft(key ident.Key) time.Duration {
-	s.mu.RLock()
+	s.rlockReviewed(key)
 	defer s.mu.RUnlock()
-	if d, left := s.index.departures.byKey[key]; left {
+	if d, left := s.index.departures.find(key); left {
 		return max(0, s.index.clock-d.Left)
 	}
 	return 0
@@ -221,9 +161,9 @@ func (s *Store) SinceLeft(key ident.Key) time.Duration {
 
 // Departure returns a value that tells one departure of a key from another, and is greater for a later one. No pause changes it.
 func (s *Store) Departure(key ident.Key) time.Duration {
-	s.mu.RLock()
+	s.rlockReviewed(key)
 	defer s.mu.RUnlock()
-	return s.index.departures.byKey[key].SealAt
+	return s.index.departures.of(key).SealAt
 }
 
 // SealBy brings a key's SealTime forward, if the key has left.
@@ -231,7 +171,7 @@ func (s *Store) SealBy(key ident.Key, by env.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d := &s.index.departures
-	if state, left := d.byKey[key]; left && s.epoch+by-d.paused < state.SealAt {
+	if state := s.index.reviewed(key); state.SealAt != 0 && s.epoch+by-d.paused < state.SealAt {
 		state.sealBy(s.epoch + by - d.paused)
 		s.index.setDeparture(key, state)
 	}
@@ -241,7 +181,7 @@ func (s *Store) SealBy(key ident.Key, by env.Time) {
 func (s *Store) NoteSealAgreed(key ident.Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if state := s.index.departures.byKey[key]; state.sealedForGood() && !state.Agreed {
+	if state := s.index.reviewed(key); state.sealedForGood() && !state.Agreed {
 		state.Agreed = true
 		s.index.setDeparture(key, state)
 	}
@@ -251,7 +191,7 @@ func (s *Store) NoteSealAgreed(key ident.Key) {
 func (s *Store) NoteReturnAgreed(key ident.Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if d := &s.index.departures; !d.byKey[key].Sealed && !d.returned[key] {
+	if d := &s.index.departures; !s.index.reviewed(key).Sealed && !d.returned.has(key) {
 		d.setReturned(key)
 	}
 }
@@ -259,7 +199,8 @@ func (s *Store) NoteReturnAgreed(key ident.Key) {
 // LiftSeal ends a list's seal and forgets its ends. The key gets no new time, so time has sealed it.
 func (s *Store) LiftSeal(key ident.Key) {
 	s.update(func() {
-		if state, left := s.index.departures.byKey[key]; left {
+		s.index.reviewAll() // or a later review would seal it again
+		if state, left := s.index.departures.find(key); left {
 			state.Sealed, state.Agreed, state.Trusted, state.ends = false, false, "", nil
 			s.index.setDeparture(key, state)
 		}
@@ -270,7 +211,7 @@ func (s *Store) LiftSeal(key ident.Key) {
 func (s *Store) PutOffSeals(by time.Duration, now env.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if d := &s.index.departures; len(d.byKey) > 0 {
+	if d := &s.index.departures; d.byKey.len() > 0 || d.change != nil {
 		d.paused, d.pausedTo = d.paused+by, s.epoch+now
 	}
 }
@@ -279,7 +220,7 @@ func (s *Store) PutOffSeals(by time.Duration, now env.Time) {
 func (s *Store) KeepWitness(h *block.Header) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if state, left := s.index.departures.byKey[h.Producer]; left {
+	if state := s.index.reviewed(h.Producer); state.SealAt != 0 {
 		state.witness = new(*h)
 		s.index.setDeparture(h.Producer, state)
 	}
@@ -287,7 +228,7 @@ func (s *Store) KeepWitness(h *block.Header) {
 
 // Witness returns what KeepWitness was last given for a key, or nil.
 func (s *Store) Witness(key ident.Key) *block.Header {
-	s.mu.RLock()
+	s.rlockReviewed(key)
 	defer s.mu.RUnlock()
-	return s.index.departures.byKey[key].witness
+	return s.index.departures.of(key).witness
 }

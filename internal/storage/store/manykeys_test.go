@@ -2,8 +2,10 @@ package store_test
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -46,9 +48,46 @@ func TestFormerKeysThatStayCostAChangeNothing(t *testing.T) {
 
 // The event loop makes this call. One that fills over 64 MiB of maps takes more than a quarter of a second on a slow machine.
 func TestReplacingAllMembersTakesNoLongTurn(t *testing.T) {
-	knownbug.Expect(t, "in one turn")
 	s, former := st.Open(t, memfs.New()), numberedKeys(network.MaxMembers)
 	if bytes := allocatedBy(func() { remove(s, 0, former...) }); bytes > 64<<20 {
 		t.Errorf("the departures have taken %d MiB in one turn", bytes>>20)
+	}
+}
+
+func TestLargeChange_IsEnteredLaterAndShowsAtOnce(t *testing.T) {
+	disk, keys := memfs.New(), numberedKeys(100_000)
+	s, last, sealed := openAt(t, disk, 0), keys[len(keys)-1], keys[len(keys)-2]
+	remove(s, 0)
+	if bytes := allocatedBy(func() { remove(s, time.Minute, keys...) }); bytes > uint64(100*len(keys)) {
+		t.Errorf("the change has allocated %d bytes for each key", bytes/uint64(len(keys)))
+	}
+	s.PutOffSeals(time.Second, 2*time.Minute)
+	s.SealBy(sealed, 3*time.Minute)
+	wantEqual(t, "the time of the last key", s.SealTime(last), time.Minute+time.Second+openFor)
+	st.Must(t, s.SyncDepartures(2*time.Minute))
+	wantEqual(t, "the time that was brought forward", s.SealTime(sealed), 3*time.Minute)
+
+	remove(s, 2*time.Minute, keys[:len(keys)/2]...)
+	wantEqual(t, "the phase of a key that no list has", s.KeyState(last).Phase, store.KeyListed)
+	st.Must(t, s.SyncDepartures(2*time.Minute))
+	open := 0
+	openAt(t, disk.AfterPowerLoss(rand.New(rand.NewPCG(1, 0))), 0).EachKeyState(func(_ ident.Key, state store.KeyState) {
+		if state.SealAt == openFor-time.Minute+time.Second {
+			open++
+		}
+	})
+	wantEqual(t, "the keys with their first time after a power cut", open, len(keys)/2)
+}
+
+// Each named end of a sealed key gets a history here, and then a log in the chain, in the turn that makes the change.
+func TestLargeChange_OfSealedEndsTakesNoLongTurn(t *testing.T) {
+	knownbug.Expect(t, "in one turn")
+	s, lists := st.Open(t, memfs.New()), new(network.Network)
+	for _, key := range numberedKeys(70_000) {
+		lists.Retired = append(lists.Retired, network.Retired{Key: key, Seq: 9, Hash: ident.Hash{1}, Lineage: 1, Sealed: true})
+	}
+	remove(s, 0)
+	if bytes := allocatedBy(func() { s.NoteLists(lists, func(ident.Key) bool { return false }, 0) }); bytes > 64<<20 {
+		t.Errorf("the seals have taken %d MiB in one turn", bytes>>20)
 	}
 }

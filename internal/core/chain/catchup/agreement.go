@@ -9,7 +9,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
-	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -40,7 +39,7 @@ type Agreement struct {
 
 	lists      *network.Network // as the node was given them
 	listsSince env.Time
-	entries    map[ident.Key][]network.Retired // of those, or nil until ownEntries needs them
+	entries    []network.Retired // of those, or nil until ownEntries needs them
 	statement  statement
 	views      []*view // in the order of the list
 	tally

@@ -165,12 +165,9 @@ func (ag *Agreement) departedSigners() (retained, signed []ident.Key) {
 // ownEntries returns what the node's own lists have of a retired key.
 func (ag *Agreement) ownEntries(key ident.Key) []network.Retired {
 	if ag.entries == nil {
-		ag.entries = map[ident.Key][]network.Retired{}
-		for _, r := range network.JoinRetired(ag.lists.Retired) {
-			ag.entries[r.Key] = append(ag.entries[r.Key], r)
-		}
+		ag.entries = network.JoinRetired(ag.lists.Retired)
 	}
-	return ag.entries[key]
+	return network.EntriesOf(ag.entries, key)
 }
 
 // listsSeal reports whether the node's own lists seal a key.

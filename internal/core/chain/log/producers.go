@@ -135,10 +135,7 @@ func (ls *Set) enter(l *Log) {
 
 // Relist classifies all logs by the node's lists, which have changed. It returns those that this has closed, in no order.
 func (ls *Set) Relist() (departed []*Log) {
-	ls.retiredKeys = nil
-	for _, r := range network.JoinRetired(ls.node.Network.Retired) {
-		ls.retiredKeys = append(ls.retiredKeys, r.Key)
-	}
+	ls.retiredKeys = network.RetiredKeys(ls.node.Network.Retired)
 	for name, l := range ls.byName {
 		key, listed := ls.Listed(name)
 		closed, unlisted := l.Closed(), l.Unlisted

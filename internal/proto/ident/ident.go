@@ -44,6 +44,11 @@ func (k *Key) UnmarshalText(text []byte) error { return parseHex(k[:], text, "ke
 func (h *Hash) UnmarshalText(text []byte) error { return parseHex(h[:], text, "hash") }
 
 func parseHex(into, text []byte, what string) error {
+	if len(text) == 2*len(into) { // the usual form, of which a start can read millions
+		if _, err := hex.Decode(into, text); err == nil {
+			return nil
+		}
+	}
 	digits := strings.TrimPrefix(strings.ToLower(strings.TrimSpace(string(text))), "0x")
 	if len(digits) != 2*len(into) {
 		return fmt.Errorf("a %s is %d hex digits, not %d", what, 2*len(into), len(digits))

@@ -3,9 +3,11 @@ package answers
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
+	"io/fs"
 	"iter"
 	"os"
 	"slices"
@@ -90,29 +92,43 @@ func (b *Book) entryOf(l line) entry {
 	}
 }
 
-// load takes all of the file, or nothing. Only its last line may be cut short, as by a power loss.
-func (b *Book) load(text []byte) error {
+// load reads the file. Only its last line may be cut short, as by a power loss.
+func (b *Book) load() error {
 	b.file.stale = true
-	if len(text) == 0 {
+	f, err := os.Open(b.file.path)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	if bytes.HasPrefix(text, []byte("{")) {
-		return b.loadSummary(text)
+	defer f.Close()
+	in := bufio.NewReaderSize(f, 1<<20)
+	if first, err := in.Peek(1); err != nil && err != io.EOF {
+		return err
+	} else if string(first) == "{" {
+		return b.loadSummary(in)
 	}
-	whole := text[:bytes.LastIndexByte(text, '\n')+1]
-	for sealed := range bytes.Lines(whole) {
-		var l line
+	var l line
+	sealed, err := in.ReadSlice('\n')
+	for ; err == nil; sealed, err = in.ReadSlice('\n') {
+		l = line{}
 		if err := durable.Unseal(sealed, &l); err != nil {
-			clear(b.keys)
 			return err
 		}
 		b.ledgerOf(l.Producer).restore(b.entryOf(l))
 		b.file.lines++
 	}
+	cut := len(sealed) > 0
+	for err == bufio.ErrBufferFull { // a power loss can leave a long tail of zeros
+		_, err = in.ReadSlice('\n')
+	}
+	if err != io.EOF {
+		return cmp.Or(err, errors.New("a line is too long"))
+	}
 	for _, l := range b.keys {
 		b.file.kept += len(l.slots)
 	}
-	b.file.stale = len(whole) < len(text)
+	b.file.stale = cut || b.file.lines == 0
 	return nil
 }
 
@@ -130,7 +146,11 @@ func (l *ledger) restore(e entry) {
 
 // loadSummary reads the file's first format: for each key the highest number that was reported as
 // confirmed, and the blocks whose callers gave up.
-func (b *Book) loadSummary(text []byte) error {
+func (b *Book) loadSummary(in io.Reader) error {
+	text, err := io.ReadAll(in)
+	if err != nil {
+		return err
+	}
 	var summary struct {
 		Answered map[ident.Key]uint64 `json:"answered"`
 		Except   []line               `json:"except"`

@@ -134,7 +134,8 @@ type ledger struct {
 
 	// unseen stands for all blocks up to its number, of which the book knows nothing. It has no hash.
 	unseen    entry
-	serial    uint64         // of the store: every block that it had saved by then has an entry
+	serial    uint64 // of the store: every block that it had saved by then has an entry, or its number is in unentered
+	unentered []uint64
 	accounted uint64         // every block up to here, held or not, has had an entry
 	confirmed store.Position // the highest block that is known to be confirmed
 	unsettled []unsettled    // in order
@@ -142,16 +143,21 @@ type ledger struct {
 
 func newLedger(key ident.Key) *ledger {
 	l := &ledger{key: key}
-	for t := range traitCount {
-		less := func(a, b *slot) bool { return t.order(a, b) < 0 }
-		l.index[t] = btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})
-	}
+	l.buildIndexes()
 	return l
 }
 
+// recentSlots is how many of the last slots a search tries first. Nearly all that it looks for are among them.
+const recentSlots = 128
+
 func (l *ledger) search(c Content, seq uint64) (int, bool) {
 	wanted := slot{label: c.Label, hash: c.Hash, seq: seq}
-	return sort.Find(len(l.slots), func(i int) int { return byNumber(&wanted, l.slots[i]) })
+	first := 0
+	if near := len(l.slots) - recentSlots; near > 0 && l.slots[near].seq < seq {
+		first = near
+	}
+	i, found := sort.Find(len(l.slots)-first, func(i int) int { return byNumber(&wanted, l.slots[first+i]) })
+	return first + i, found
 }
 
 // find returns a copy of an entry, or a blank one with that content and number.
@@ -212,7 +218,7 @@ func (l *ledger) place(e entry) *slot {
 	return s
 }
 
-// buildIndexes follows the placing of all entries at a start. It sorts by the first bytes of what each index goes by,
+// buildIndexes follows the placing of many entries, as at a start. It sorts by the first bytes of what each index goes by,
 // since a comparison that follows the pointers to two slots misses the processor's cache.
 func (l *ledger) buildIndexes() {
 	type keyed struct {
@@ -233,6 +239,8 @@ func (l *ledger) buildIndexes() {
 			}
 			return t.order(a.slot, b.slot)
 		})
+		less := func(a, b *slot) bool { return t.order(a, b) < 0 }
+		l.index[t] = btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})
 		for _, k := range sorted {
 			l.index[t].Load(k.slot)
 		}

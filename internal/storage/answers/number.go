@@ -73,10 +73,10 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (seq uint64,
 	if r.Unused != 0 {
 		l.remove(r.Content, r.Unused)
 		if b.store.FindHeader(r.Producer, r.Unused, r.Hash) != nil {
-			l.serial = 0 // that entry has hidden the other node's block
+			l.unentered = append(l.unentered, r.Unused) // that entry has hidden the other node's block
 		}
 	}
-	b.enterUnseen(r.Producer, latest, r.Now)
+	b.enterUnseen(r.Producer, latest, r.Now, r.Seq == 0 && (r.ID == "" || r.Retry))
 	switch {
 	case r.Seq == 0:
 		seq, err = b.choose(l, r, next, latest)

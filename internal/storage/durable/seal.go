@@ -2,6 +2,8 @@ package durable
 
 import (
 	"bytes"
+	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,13 +19,14 @@ func Seal(value any) []byte {
 	if err != nil {
 		panic(err)
 	}
-	return sealed(text)
+	return fmt.Appendf(nil, "%s %s\n", sumOf(text), text)
 }
 
 // Unseal reads a line that Seal made, and fails if any of it has changed.
 func Unseal(line []byte, into any) error {
-	_, text, _ := bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" "))
-	if !bytes.Equal(line, sealed(text)) {
+	rest, ended := bytes.CutSuffix(line, []byte("\n"))
+	sum, text, _ := bytes.Cut(rest, []byte(" "))
+	if want := sumOf(text); !ended || !bytes.Equal(sum, want[:]) {
 		return errors.New("its checksum does not match")
 	}
 	return jsonv2.Unmarshal(text, into, readOptions)
@@ -32,4 +35,10 @@ func Unseal(line []byte, into any) error {
 // readOptions keep the meanings of encoding/json, without the separate pass in which that checks the syntax.
 var readOptions = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsonv1.ReportErrorsWithLegacySemantics(false))
 
-func sealed(text []byte) []byte { return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(text), text) }
+// sumOf returns a text's checksum in hex.
+func sumOf(text []byte) (digits [8]byte) {
+	var sum [4]byte
+	binary.BigEndian.PutUint32(sum[:], crc32.ChecksumIEEE(text))
+	hex.Encode(digits[:], sum[:])
+	return digits
+}

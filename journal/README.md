@@ -228,6 +228,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [checker-review-2](checker-review-2.md) | a second reading: the excuses that were closed, narrowed and kept |
 | [checker-review-3](checker-review-3.md) | a third reading, and starting with both memories of peers damaged |
 | [loosened-checks](loosened-checks.md) | stated limits and loosened checks, held against the requirements |
+| [limits-under-caps](limits-under-caps.md) | each stated limit at its full size, with faults, caps and a full disk |
 | [stated-limits](stated-limits.md) | the limits reread: which are beyond a fix, and three that were not |
 | [weakened-promises](weakened-promises.md) | 15 promises that had become weaker, and what became of each |
 | [contradictions](contradictions.md) | 22 places where the manual contradicted itself, and which side stands |

@@ -65,7 +65,7 @@ Three nodes began on stores of 5.4 million blocks of 192 keys, which is 90 minut
 
 That is 325 and 475 bytes for a block. The figure of 8 GB was not measured again. The release is probably slow for its fixed limit on memory during a start, which had been mended before.
 
-The stores came without books of answers, as after a failover. Each key's first publish then enters all its 28,000 blocks. With 64 keys at once that took about 45 s, in which the nodes were unready. That walk is older than the packs, but was not timed without them. It is open.
+The stores came without books of answers, as after a failover. Each key's first publish then enters all its 28,000 blocks. With 64 keys at once that took about 45 s, in which the nodes were unready. That walk is older than the packs, but was not timed without them. It has [been mended](bugs/first-publish-after-a-failover.md).
 
 ## Pruning
 

@@ -186,6 +186,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Confirmed versions beyond 48 were left out](versions-beyond-48-are-omitted.md)
 - [A burst of large blocks was accepted, and took half a minute](burst-of-large-blocks.md)
 - [A producer with 775,000 blocks took 40 s to start](producer-starts-slowly.md)
+- [A key's first publish after a failover waited for all its earlier blocks](first-publish-after-a-failover.md)
 - [Retries of a streamed block on a full disk were each pushed, and five other schedules (open)](hints-on-a-full-disk.md)
 
 ## Readers, positions and consumers
@@ -964,7 +965,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [`status --wait` never returned from a paused node](status-wait-hangs.md)
 - [On a stalled disk, a read of the members held up the status](status-waits-for-members.md)
 - [A list that was too long was called malformed](too-long-a-list.md)
-- [A change of members stalls the event loop (partly open)](change-of-members-stalls.md)
+- [A change of members stalled the event loop (partly open)](change-of-members-stalls.md)
 
 ## CometBFT
 

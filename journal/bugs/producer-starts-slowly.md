@@ -17,3 +17,9 @@ The limit follows the heap during a start. Lines are parsed once, and the trees 
 ## Cost
 
 A large start uses more memory, as the running node does.
+
+## At full size
+
+With 540,000 blocks, which is 90 minutes at the default limit, the producer still took 5.5 to 5.9 s on one core, and a replica 1.7 to 2.0 s. Its record had 808,000 lines in 212 MB.
+That was read whole into memory, each line was copied to check its sum, and each key and hash was copied twice to allow capitals. Without those three the record opens in 1.7 s, from 3.8 s.
+The test is `Open_HoldsNoFileInMemory`, and [the runs at the limits](../limits-under-caps.md) have the starts.

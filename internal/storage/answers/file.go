@@ -119,10 +119,10 @@ func (b *Book) load() error {
 		b.file.lines++
 	}
 	cut := len(sealed) > 0
-	for err == bufio.ErrBufferFull { // a power loss can leave a long tail of zeros
+	for errors.Is(err, bufio.ErrBufferFull) { // a power loss can leave a long tail of zeros
 		_, err = in.ReadSlice('\n')
 	}
-	if err != io.EOF {
+	if !errors.Is(err, io.EOF) {
 		return cmp.Or(err, errors.New("a line is too long"))
 	}
 	for _, l := range b.keys {

@@ -16,8 +16,7 @@ func (s *Store) DeparturesChanged(since DeparturesMark) (changed bool, present D
 	defer s.mu.RUnlock()
 	d := &s.index.departures
 	for _, key := range producers {
-		_, left := d.byKey[key]
-		changed = changed || left
+		changed = changed || d.byKey.has(key)
 	}
 	return changed || d.revision != since.states || d.paused != since.paused, DeparturesMark{d.revision, revision, d.paused}
 }

@@ -164,6 +164,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [status](status.md) | making the status outside the public package, while `go doc` still shows its fields |
 | [lag](lag.md) | one signal for a node that is short of CPU |
 | [tcp](tcp.md) | a node without UDP: who picks the transport, rates that TCP hides, and what the others pay |
+| [simulated-tcp](simulated-tcp.md) | connections, queues and silent deaths in the simulator, and what they show on `dfdd41a6` |
 | [growing-wire](growing-wire.md) | how the wire grows without a new version |
 | [one-release-back](one-release-back.md) | refusing older peers, and what went with them |
 | [addresses-that-move](addresses-that-move.md) | VPNs, stale flows, names that hang, reserved ranges, Kubernetes, and files that users write |

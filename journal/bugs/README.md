@@ -779,6 +779,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A burst of TCP calls took all descriptors](tcp-calls-take-all-descriptors.md)
 - [The uplink stayed at its first guess on TCP](tcp-uplink-stays-at-first-guess.md)
 - [Two sentries choked a validator on TCP](two-sentries-choke-a-validator-on-tcp.md)
+- [Catch-up piled up before a TCP connection](catch-up-piles-up-before-a-connection.md)
 - [A producer on TCP overfills its uplink](producer-on-tcp-overfills-its-uplink.md) (open)
 - [A firewalled TCP port keeps a publish pending](firewalled-tcp-port.md) (open)
 - [A node on TCP got no block on a path of 1,400 bytes](tcp-on-a-narrow-path.md)

@@ -4,6 +4,8 @@ import (
 	"math"
 	"net/netip"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // Block data should wait for a connection no longer than about roomTime, so its room is what it has lately taken in that time.
@@ -22,11 +24,14 @@ func (o *outflow) lately(now time.Time) float64 {
 
 func (o *outflow) add(now time.Time, bytes int) { o.bytes, o.at = o.lately(now)+float64(bytes), now }
 
-// RoomFor returns how many more bytes of pushes and repairs the connection with an address should be handed. It may be negative.
-func (t *Table) RoomFor(now time.Time, addr netip.AddrPort) int {
+// RoomFor returns how many more bytes of a class the connection with an address should be handed. It may be negative.
+func (t *Table) RoomFor(now time.Time, addr netip.AddrPort, class wire.Class) int {
 	c := t.conns[addr]
 	if c == nil {
 		return leastRoom
 	}
-	return max(leastRoom, int(c.outflow.lately(now))) - c.queue.blockBytes
+	return max(leastRoom, int(c.outflow.lately(now))) - c.Queued(class)
 }
+
+// Queued returns the bytes that wait for the connection in the lane of a class.
+func (c *Conn) Queued(class wire.Class) int { return c.queue.laneBytes[laneOf[class]] }

@@ -38,10 +38,9 @@ type Frame struct {
 
 // queue is what waits for one connection.
 type queue struct {
-	lanes [lanes][]Frame
-	bytes int
-	// blockBytes is the share of blockLane.
-	blockBytes int
+	lanes     [lanes][]Frame
+	bytes     int
+	laneBytes [lanes]int
 }
 
 func (q *queue) len() (n int) {
@@ -62,9 +61,7 @@ func (t *Table) pop(q *queue, lane int) Frame {
 }
 
 func (t *Table) charge(q *queue, lane, bytes int) {
-	if lane == blockLane {
-		q.blockBytes += bytes
-	}
+	q.laneBytes[lane] += bytes
 	q.bytes += bytes
 	t.stats.QueuedBytes += bytes
 }

@@ -171,10 +171,10 @@ func (s *Socket) Connections() Stats {
 }
 
 // RoomFor is that of Table. It may be called from any goroutine.
-func (s *Socket) RoomFor(addr netip.AddrPort) int {
+func (s *Socket) RoomFor(addr netip.AddrPort, class wire.Class) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.table.RoomFor(time.Now(), addr)
+	return s.table.RoomFor(time.Now(), addr, class)
 }
 
 // Close gives what is queued a moment to leave, since that ends with the node's farewell.

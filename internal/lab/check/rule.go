@@ -42,6 +42,7 @@ const (
 	ProducerBound     Rule = "producer_bound"     // a producer did
 	UnhandedPush      Rule = "unhanded_push"      // a node that was handed nothing pushed block data
 	HintRate          Rule = "hint_rate"          // hints that were never sealed took a key over its rate
+	HiddenQueue       Rule = "hidden_queue"       // data piled up before a TCP connection, beyond the scheduler's reach
 	VoteRepeated      Rule = "vote_repeated"      // a vote was delivered twice
 	VoteForged        Rule = "vote_forged"        // a vote was delivered that nobody cast
 	VoteStale         Rule = "vote_stale"         // a node delivered a vote from before its start
@@ -65,7 +66,7 @@ func (r Rule) Promise() int {
 		return 2
 	case Corrupt, Repeated, OutOfOrder, Undelivered, FalseRejection, FalseGap, ConflictUntold, FalseConflict:
 		return 3
-	case RelayMean, RunMean, RelayBound, ProducerBound, UnhandedPush, HintRate:
+	case RelayMean, RunMean, RelayBound, ProducerBound, UnhandedPush, HintRate, HiddenQueue:
 		return 4
 	default:
 		return 5

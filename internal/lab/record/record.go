@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -82,10 +83,20 @@ type Node struct {
 	Traffic link.Counts
 	// Early has the part of those counts of blocks that is from before measuring, such as the hints of the first measured one.
 	Early    link.Counts `json:",omitzero"`
+	Backlog  Backlog     `json:",omitzero"`
 	Votes    Votes
 	Rounds   Rounds                 `json:",omitzero"`
 	Counters map[env.Counter]uint64 `json:",omitempty"`
 	Cost     Cost
+}
+
+// Backlog is the worst moment at which a simulated node handed more block data to a TCP connection.
+type Backlog struct {
+	At    time.Duration
+	To    int
+	Class wire.Class
+	// Excess is how many more bytes then waited for the connection than it takes in 0.2 s.
+	Excess int
 }
 
 // Failure is something that no fault explains, such as a process that exited by itself.

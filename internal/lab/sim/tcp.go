@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/tcpmodel"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -40,7 +41,16 @@ func (p *process) origin(address netip.AddrPort) netip.AddrPort {
 // sendFrame hands a datagram to its connection, at a time that is not before now.
 func (p *process) sendFrame(at time.Duration, d *wire.Datagram) {
 	isData := len(d.Bytes) < d.Size || session.IsData(d.Bytes) // a stand-in has no bytes
-	p.after(at-p.host.now, func() { p.tcp.Send(*d, isData) })
+	h := p.host
+	p.after(at-h.now, func() {
+		if p.tcp.Send(*d, isData); d.Tag.Block == 0 {
+			return
+		}
+		if excess := p.tcp.Excess(d.Addr, d.Tag.Class); excess > h.recorder.Backlog.Excess {
+			to, _ := h.world.topology.Route(h.directory, h.index, p.origin(d.Addr))
+			h.recorder.Backlog = record.Backlog{At: h.clock(), To: to.Node, Class: d.Tag.Class, Excess: excess}
+		}
+	})
 }
 
 // followPause has the connections stand still as far as the process and the machine do.
@@ -85,6 +95,7 @@ func (h *host) receiveSegment(from int, s *tcpmodel.Segment) {
 // Sever has the node's present TCP connections die in silence, as when its NAT forgets them or gets another address.
 func (n *Node) Sever() {
 	if n.Up() && n.host.process.tcp != nil {
+		n.Env().Log.Debug("the lab severs the node's connections")
 		n.host.process.tcp.Sever()
 	}
 }

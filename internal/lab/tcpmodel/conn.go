@@ -40,6 +40,7 @@ type conn struct {
 	wakeAt              time.Duration
 
 	writing      bool // the Table may have frames
+	intake       intake
 	lost, unsent []*outgoing
 	inFlight     []transmission
 	seq, serial  uint64
@@ -54,7 +55,7 @@ type conn struct {
 
 // attach joins the connection to the Table's entry.
 func (c *conn) attach(entry *tcp.Conn) tcp.Link {
-	c.entry = entry
+	c.entry, c.stack.attached[entry.Addr] = entry, c
 	c.stack.after(0, c.expire)
 	return c
 }
@@ -73,6 +74,11 @@ func (c *conn) Write() {
 
 // Close implements tcp.Link.
 func (c *conn) Close() {
+	delete(c.stack.attached, c.entry.Addr)
+	c.reset()
+}
+
+func (c *conn) reset() {
 	c.transmit(Segment{Kind: Reset})
 	c.forget()
 }
@@ -227,6 +233,7 @@ func (c *conn) refill() {
 		s.table.Take(s.clock(), c.entry, func(frame tcp.Frame) {
 			c.writing, c.unsent = true, append(c.unsent, &outgoing{Frame: frame, seq: c.seq})
 			c.seq++
+			c.intake.add(s.config.Now(), frame.Size)
 		})
 	}
 }

@@ -89,15 +89,16 @@ const (
 
 // Stack is the TCP of one process. It is not safe for concurrent use.
 type Stack struct {
-	config  Config
-	table   *tcp.Table
-	state   State
-	held    []func() // until the state changes
-	calls   uint64
-	conns   map[flow]*conn
-	opened  []*conn // those of conns, in order
-	severed map[flow]bool
-	origins map[netip.AddrPort]netip.AddrPort // of the callers
+	config   Config
+	table    *tcp.Table
+	state    State
+	held     []func() // until the state changes
+	calls    uint64
+	conns    map[flow]*conn
+	opened   []*conn                  // those of conns, in order
+	attached map[netip.AddrPort]*conn // by their addresses in the Table
+	severed  map[flow]bool
+	origins  map[netip.AddrPort]netip.AddrPort // of the callers
 }
 
 // flow names a connection at one of its ends.
@@ -109,7 +110,10 @@ type flow struct {
 
 // New returns a Stack with the host's widest limits.
 func New(config Config) *Stack {
-	s := &Stack{config: config, conns: map[flow]*conn{}, severed: map[flow]bool{}, origins: map[netip.AddrPort]netip.AddrPort{}}
+	s := &Stack{
+		config: config, conns: map[flow]*conn{}, attached: map[netip.AddrPort]*conn{},
+		severed: map[flow]bool{}, origins: map[netip.AddrPort]netip.AddrPort{},
+	}
 	s.table = tcp.NewTable(tcp.LimitsWithin(1<<20), s.dial, config.Deliver)
 	return s
 }
@@ -123,7 +127,9 @@ func (s *Stack) Send(d wire.Datagram, isData bool) {
 }
 
 // RoomFor is that of tcp.Table.
-func (s *Stack) RoomFor(addr netip.AddrPort) int { return s.table.RoomFor(s.clock(), addr) }
+func (s *Stack) RoomFor(addr netip.AddrPort, class wire.Class) int {
+	return s.table.RoomFor(s.clock(), addr, class)
+}
 
 // Stats is that of tcp.Table.
 func (s *Stack) Stats() tcp.Stats { return s.table.Stats() }
@@ -175,7 +181,7 @@ func (s *Stack) accept(f flow) {
 // Close resets every connection, as the kernel does when the process dies.
 func (s *Stack) Close() {
 	for _, c := range slices.Clone(s.opened) {
-		c.Close()
+		c.reset()
 	}
 }
 

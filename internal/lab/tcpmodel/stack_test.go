@@ -99,7 +99,7 @@ func (m *machine) send(to netip.AddrPort, class wire.Class, number uint32) {
 // push has the caller send all that its connection has room for, numbered from 0.
 func (p *pair) push(d time.Duration) (sent uint32) {
 	for end := p.now + d; p.now < end; p.run(time.Millisecond) {
-		for ; p.caller.RoomFor(p.callee.addr) > 0; sent++ {
+		for ; p.caller.RoomFor(p.callee.addr, wire.Live) > 0; sent++ {
 			p.caller.send(p.callee.addr, wire.Live, sent)
 		}
 	}

@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// What the host has queued for a TCP connection can be neither withdrawn nor put in another order. So pushes and repairs wait
-// among the held runs until the connection has room. The other classes have windows of their own.
+// What the host has queued for a TCP connection can be neither withdrawn nor put in another order. So block data waits
+// among the held runs until the connection has room. Votes and streams have windows of their own.
 
 const (
 	// roomLife is how long the host's answer is used. By then the host has been handed what was sent before it.
@@ -18,8 +19,22 @@ const (
 	longestRoomWait, roomShare = 4 * time.Second, 4
 )
 
+// room is the bytes that a connection still takes. The host is asked again at until.
+type room struct {
+	bytes int
+	until env.Time
+}
+
+func (s *Scheduler) roomIn(to *peer.Peer, class wire.Class) *room {
+	f := s.flows.of.Of(to)
+	if class == wire.CatchUp {
+		return &f.catchUpRoom
+	}
+	return &f.liveRoom
+}
+
 func needsRoom(to *peer.Peer, class wire.Class) bool {
-	return to.TCP && (class == wire.Live || class == wire.Repair)
+	return to.TCP && (class == wire.Live || class == wire.Repair || class == wire.CatchUp)
 }
 
 // lacksRoom reports whether a run has to wait for its peer's connection.
@@ -27,11 +42,11 @@ func (s *Scheduler) lacksRoom(w *waiting) bool {
 	if !needsRoom(w.To, w.Class) || s.RoomFor == nil {
 		return false
 	}
-	f := s.flows.of.Of(w.To)
-	if now := s.Env.Now(); now >= f.roomUntil {
-		f.room, f.roomUntil = s.RoomFor(w.To.Addr), now+roomLife
+	r := s.roomIn(w.To, w.Class)
+	if now := s.Env.Now(); now >= r.until {
+		*r = room{s.RoomFor(w.To.Addr, w.Class), now + roomLife}
 	}
-	return f.room <= 0
+	return r.bytes <= 0
 }
 
 // holdForRoom takes a run that lacksRoom.

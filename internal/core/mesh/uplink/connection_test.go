@@ -13,7 +13,7 @@ import (
 
 func TestPushesWaitForRoomInTheirConnection(t *testing.T) {
 	l, room, ended := newLink(), 0, map[bool]int{}
-	l.up, l.to.TCP, l.RoomFor = 1e12, true, func(netip.AddrPort) int { return room }
+	l.up, l.to.TCP, l.RoomFor = 1e12, true, func(netip.AddrPort, wire.Class) int { return room }
 	for ref := range block.Ref(10) {
 		l.Queue(uplink.Run{To: l.to, Class: wire.Live, Block: ref + 1, Messages: []wire.Message{full}, Left: func(sent bool) { ended[sent]++ }})
 	}
@@ -36,4 +36,21 @@ func TestPushesWaitForRoomInTheirConnection(t *testing.T) {
 	l.Withdraw(10)
 	check("after a withdrawal", time.Second, 3, 1)
 	check("after 4 s", 2*time.Second, 3, 7)
+}
+
+func TestCatchUpWaitsForRoomAndHoldsUpNoPush(t *testing.T) {
+	l, room := newLink(), map[wire.Class]int{wire.Live: 1}
+	l.up, l.to.TCP, l.RoomFor = 1e12, true, func(_ netip.AddrPort, class wire.Class) int { return room[class] }
+	l.Send(l.to, wire.CatchUp, full)
+	l.Pump()
+	l.Send(l.to, wire.Live, full)
+	if l.Pump(); len(l.out) != 1 || l.Sent()[wire.Live] == 0 {
+		t.Errorf("with room for a push alone, %v bytes of each class have left", l.Sent())
+	}
+	room[wire.CatchUp] = 1
+	l.Env.SetClock(l.Env.Now()+time.Second, time.Time{})
+	l.Env.FireTimers()
+	if l.Pump(); len(l.out) != 2 {
+		t.Errorf("with room for both, %d have left", len(l.out))
+	}
 }

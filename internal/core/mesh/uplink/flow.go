@@ -25,9 +25,8 @@ type flows struct {
 type flow struct {
 	pacer env.Pacer  // of what was sent
 	held  [lanes]int // bytes
-	// room is the bytes that the peer's connection still takes. The host is asked again at roomUntil.
-	room      int
-	roomUntil env.Time
+	// The peer's connection sends catch-up only while it has no other block data, so each has its own room.
+	liveRoom, catchUpRoom room
 }
 
 // FlowRate implements Sender.

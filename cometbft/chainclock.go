@@ -15,6 +15,9 @@ type chainClock struct {
 	mu                   sync.Mutex
 	last, prompt, timely reading             // by the last commit, by the one that came soonest, and by the last that came in time
 	decided              map[int64]time.Time // of the blocks that have been dated by timely
+	onArrival            map[int64]time.Time // the date that each block got when it came
+	// overdueSince is since when all commits have come late, though the node did not lag. It is zero if the last came in time.
+	overdueSince time.Time
 }
 
 // reading is the validators' time in a commit, and when the node had that commit.
@@ -46,9 +49,27 @@ func signingTimes(commit *types.Commit) map[string]time.Time {
 	return times
 }
 
+// clockedCommit returns a stored commit, without the precommits whose times are no readings of a clock.
+func (n *Node) clockedCommit(height int64) *types.Commit {
+	store := n.comet.BlockStore()
+	commit, meta := store.LoadSeenCommit(height), store.LoadBlockMeta(height)
+	if commit == nil || meta == nil {
+		return commit
+	}
+	return withoutClamped(commit, meta.Header.Time)
+}
+
+// withoutClamped leaves out the validators whose clocks were behind the block's time. CometBFT has those sign a millisecond after it.
+func withoutClamped(commit *types.Commit, blockTime time.Time) *types.Commit {
+	clamped := func(vote types.CommitSig) bool { return vote.Timestamp.Sub(blockTime) == time.Millisecond }
+	return &types.Commit{Height: commit.Height, Signatures: slices.DeleteFunc(slices.Clone(commit.Signatures), clamped)}
+}
+
 // take sets the clock by the newest commit, and reports whether a node that was in touch would have had that sooner.
 // Either clock may say so, since it only decides what peers are asked to judge.
-func (c *chainClock) take(commit *types.Commit) (late bool) {
+//
+// The blocks of a cut come in a burst, or while the node lags. If commits keep coming late otherwise, the validators' clocks have gone back.
+func (c *chainClock) take(commit *types.Commit, lags bool) (late bool) {
 	times := slices.SortedFunc(maps.Values(signingTimes(commit)), time.Time.Compare)
 	if len(times) == 0 {
 		return false
@@ -56,19 +77,28 @@ func (c *chainClock) take(commit *types.Commit) (late bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.last = reading{commit, times[(len(times)-1)/2], time.Now()}
-	if c.last.signed.After(c.prompt.now()) {
+	if lags {
+		c.overdueSince = time.Time{}
+	} else if c.overdueSince.IsZero() {
+		c.overdueSince = c.last.came
+	}
+	if c.last.signed.After(c.prompt.now()) || !lags && c.last.came.Sub(c.overdueSince) >= statusPause {
 		c.prompt = c.last
 	}
 	if c.prompt.now().Sub(c.last.signed) > statusPause {
 		return true
 	}
-	c.timely, c.decided = c.last, map[int64]time.Time{}
+	c.timely, c.decided, c.overdueSince = c.last, map[int64]time.Time{}, time.Time{}
 	return time.Since(c.last.signed) > statusPause
 }
 
 // takeCommit is take for the stored commit of a block that is about to be executed.
 func (n *Node) takeCommit(height int64) (late bool) {
-	late = n.clock.take(n.comet.BlockStore().LoadSeenCommit(height))
+	commit := n.clockedCommit(height)
+	if commit != nil && !n.undated.awaitsDate() {
+		n.clock.noteDate(commit)
+	}
+	late = n.clock.take(commit, n.lags() || n.chainHeight() > height+1)
 	if err := n.heights.save(arrival{height, time.Now()}); err != nil {
 		n.log.Error("Cannot save the time of a commit", "err", err)
 	}
@@ -79,7 +109,7 @@ func (n *Node) takeCommit(height int64) (late bool) {
 // resume sets the clock by the commit that a start finds stored. The chain may have been idle since the node had that.
 // Without a record of its arrival, the wall clock tells how long.
 func (c *chainClock) resume(commit *types.Commit, recorded arrival) {
-	c.take(commit)
+	c.take(commit, false)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.last.commit == nil {
@@ -99,25 +129,48 @@ func (c *chainClock) now() time.Time {
 	return c.last.now()
 }
 
+// date returns when a commit was signed, on the node's clock. Each validator's clock tells how long before or after
+// the reading's commit that was, and most must agree.
+func (r reading) date(commit *types.Commit) (_ time.Time, ok bool) {
+	var ages []time.Duration
+	known := signingTimes(r.commit)
+	for validator, signed := range signingTimes(commit) {
+		if again, ok := known[validator]; ok {
+			ages = append(ages, again.Sub(signed))
+		}
+	}
+	if slices.Sort(ages); len(ages) == 0 {
+		return time.Time{}, false
+	}
+	return r.came.Add(-atLeast(ages[(len(ages)-1)/2])), true
+}
+
+// noteDate dates a new commit by the timely one before it, which must be no commit from before the start.
+func (c *chainClock) noteDate(commit *types.Commit) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	date, ok := c.timely.date(commit)
+	if now := time.Now(); !ok || date.After(now) {
+		date = now
+	}
+	if c.onArrival == nil {
+		c.onArrival = map[int64]time.Time{}
+	}
+	c.onArrival[commit.Height] = date
+	delete(c.onArrival, commit.Height-maxIndexedBlocks)
+}
+
 // decidedBefore reports whether a block was precommitted before a time of the node's own, though the node may have been away then.
-// Each validator's clock tells how long before or after the timely commit that was, and most must agree.
+// The timely commits before and after it must both say so: a step of the clocks misleads only one of them.
 func (c *chainClock) decidedBefore(height int64, then time.Time, commitOf func(int64) *types.Commit) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	decided, ok := c.decided[height]
 	if !ok {
-		var ages []time.Duration
-		timely := signingTimes(c.timely.commit)
-		for validator, signed := range signingTimes(commitOf(height)) {
-			if again, ok := timely[validator]; ok {
-				ages = append(ages, again.Sub(signed))
-			}
-		}
-		if slices.Sort(ages); len(ages) == 0 {
+		if decided, ok = c.timely.date(commitOf(height)); !ok {
 			return false
 		}
-		decided = c.timely.came.Add(-atLeast(ages[(len(ages)-1)/2]))
 		c.decided[height] = decided
 	}
-	return decided.Before(then)
+	return decided.Before(then) && c.onArrival[height].Before(then)
 }

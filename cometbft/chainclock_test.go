@@ -1,6 +1,7 @@
 package cometbft
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,13 +28,13 @@ func TestTheBlocksOfACutAreLateThoughTheWallClockIsBehind(t *testing.T) {
 		for height := range int64(20) {
 			if commit := commitNow(height, time.Minute); height >= 10 {
 				missed = append(missed, commit)
-			} else if c.take(commit) {
+			} else if c.take(commit, false) {
 				t.Errorf("block %d came in time", height)
 			}
 			time.Sleep(3 * time.Second)
 		}
 		for _, commit := range missed {
-			if !c.take(commit) {
+			if !c.take(commit, false) {
 				t.Errorf("block %d is not late", commit.Height)
 			}
 			left := commit.Signatures[0].Timestamp.Add(time.Second - time.Minute)
@@ -49,7 +50,7 @@ func TestCommitsDateAMissedBlockWhateverTheValidatorsClocksSay(t *testing.T) {
 		var c chainClock
 		decided, missed := time.Now(), commitNow(1, time.Hour, -time.Minute, 0, 0)
 		time.Sleep(time.Minute)
-		c.take(commitNow(60, time.Hour, -time.Minute, time.Hour)) // the third has jumped
+		c.take(commitNow(60, time.Hour, -time.Minute, time.Hour), false) // the third has jumped
 		commitOf := func(int64) *types.Commit { return missed }
 		if c.decidedBefore(1, decided, commitOf) || !c.decidedBefore(1, decided.Add(10*time.Millisecond), commitOf) {
 			t.Errorf("the block is dated %v off", c.decided[1].Sub(decided))
@@ -79,4 +80,84 @@ func TestOnlyACommitThatIsNewDatesTheBlocks(t *testing.T) {
 	if u.noteCommit(7, func() int64 { return 7 }); u.awaitsDate() {
 		t.Error("a new block does not end the wait")
 	}
+}
+
+// datesAsNew reports whether a commit that has just been taken is dated no earlier than it was made.
+func (c *chainClock) datesAsNew(commit *types.Commit) bool {
+	return !c.decidedBefore(commit.Height, time.Now().Add(-10*time.Millisecond), func(int64) *types.Commit { return commit })
+}
+
+// afterAStepBack returns for each later second whether its block is dated rightly.
+func afterAStepBack(t *testing.T) (right []bool) {
+	synctest.Test(t, func(t *testing.T) {
+		var c chainClock
+		c.take(commitNow(1, 5*time.Second), false)
+		for height := range int64(20) {
+			time.Sleep(time.Second)
+			commit := commitNow(2+height, 0)
+			c.take(commit, false)
+			right = append(right, c.datesAsNew(commit))
+		}
+	})
+	return right
+}
+
+func TestClock_AStepBackMisdatesNoLaterBlock(t *testing.T) {
+	if right := afterAStepBack(t); slices.Contains(right[2:], false) {
+		t.Error(right)
+	}
+}
+
+func TestClock_AStepBackMisdatesNoBlockAtAll(t *testing.T) {
+	knownbug.Expect(t, "the first blocks are dated too early")
+	if right := afterAStepBack(t); slices.Contains(right, false) {
+		t.Error("the first blocks are dated too early:", right)
+	}
+}
+
+func TestClock_ASlowCatchUpIsNoStepBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c chainClock
+		c.take(commitNow(1, 0), false)
+		time.Sleep(time.Minute)
+		for height := range int64(20) {
+			if time.Sleep(time.Second); !c.take(commitNow(2+height, time.Duration(2*height-60)*time.Second), true) || c.timely.commit.Height != 1 {
+				t.Fatalf("block %d passes for timely", 2+height)
+			}
+		}
+	})
+}
+
+// One validator with most of the power is 10 s fast, so the block's time is ahead of the others' clocks.
+func TestClock_VotesAtTheBlocksTimeDateNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c chainClock
+		blockTime := time.Now().Add(9 * time.Second)
+		for height := range int64(4) {
+			clamped := time.Until(blockTime) + time.Millisecond
+			commit := withoutClamped(commitNow(1+height, 10*time.Second, clamped, clamped, clamped), blockTime)
+			if c.take(commit, false); !c.datesAsNew(commit) {
+				t.Errorf("block %d is dated %v early", commit.Height, time.Since(c.decided[commit.Height]))
+			}
+			blockTime = time.Now().Add(10 * time.Second)
+			time.Sleep([]time.Duration{8 * time.Second, time.Second}[height%2])
+		}
+	})
+}
+
+func TestClock_AStepForwardMakesNoEarlierBlockOlder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c chainClock
+		c.take(commitNow(1, 0), false)
+		time.Sleep(time.Second)
+		decided, commit := time.Now(), commitNow(2, 0)
+		c.noteDate(commit)
+		c.take(commit, false)
+		time.Sleep(time.Second)
+		c.take(commitNow(3, 5*time.Second), false)
+		commitOf := func(int64) *types.Commit { return commit }
+		if c.decidedBefore(2, decided.Add(-10*time.Millisecond), commitOf) || !c.decidedBefore(2, decided.Add(10*time.Millisecond), commitOf) {
+			t.Errorf("the block is dated %v off", c.decided[2].Sub(decided))
+		}
+	})
 }

@@ -45,15 +45,6 @@ func (n *Node) SawVote(voter larkcast.Key, height int64) {
 	n.chain.sawBlockVote(voter, height)
 }
 
-// AgeStamps makes the mempool's entries older than a peer of 977975b4 can check.
-func (n *Node) AgeStamps() {
-	n.stamps.mu.Lock()
-	defer n.stamps.mu.Unlock()
-	for _, s := range n.stamps.all {
-		s.at = s.at.Add(-topicMemory)
-	}
-}
-
 // AgeHeights makes the saved time of the last commit earlier.
 func AgeHeights(t *testing.T, db dbm.DB, by time.Duration) {
 	h := heights{db: db}

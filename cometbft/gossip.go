@@ -17,7 +17,7 @@ import (
 // A mempool offers all that it has to each peer, in order, and the receiver decides what is a repeat: a transaction that is in one of
 // its blocks above the entry's stamp. A node that lags cannot know that, so it never has to. journal/cometbft-stamps.md has the options.
 
-// postField has a peer of 977975b4, which takes no stamps, check a transaction against the blocks of topicMemory. It is protobuf's field 15.
+// postField marks a transaction that came by the topic. It is protobuf's field 15.
 const postField = "\x78\x01"
 
 // chainHeight returns the highest height whose block is known to exist. What has yet to leave the node is in none of those.
@@ -77,25 +77,14 @@ func (n *Node) offerTx(p *streamPeer, tx types.Tx) (prefix []byte, _ offering) {
 	if when := n.checkBelow(p.base.Load(), tx, s); when != sendNow {
 		return nil, when
 	}
-	if p.stamping.Load() {
-		prefix = encodeStamp(s.height)
-		if clock := *p.clock.Load(); len(clock) > 0 && !s.left.IsZero() {
-			prefix = append(prefix, encodeClock(clock.at(s.left))...)
-		}
-		if s.post {
-			prefix = append(prefix, postField...)
-		}
-		return prefix, sendNow
+	prefix = encodeStamp(s.height)
+	if clock := *p.clock.Load(); len(clock) > 0 && !s.left.IsZero() {
+		prefix = append(prefix, encodeClock(clock.at(s.left))...)
 	}
-	// A peer of 977975b4 needs a check if it has blocks that the node lacks, and may not be the first to get the entry.
-	unchecked := s.at.Before(p.since) && p.GetHeight() > max(s.height, n.applied.Load())
-	if unchecked && time.Since(s.at) >= topicMemory { // it cannot check that far back, so a later peer gets the entry
-		return nil, sendNever
+	if s.post {
+		prefix = append(prefix, postField...)
 	}
-	if (s.post || unchecked) && len(tx)+len(postField) <= n.comet.Config().Mempool.MaxTxBytes { // it hangs up at a longer message
-		return []byte(postField), sendNow
-	}
-	return nil, sendNow
+	return prefix, sendNow
 }
 
 // takeOffered gives the mempool a transaction in a peer's message, unless it is a repeat.
@@ -121,7 +110,7 @@ func (n *Node) admitOffered(id txID, message []byte) (_ stamp, fresh bool) {
 	height, rest, stamped := decodeStamp(message)
 	clock, rest, timed := decodeClock(rest)
 	post := bytes.HasPrefix(rest, []byte(postField))
-	if !stamped && post {
+	if !stamped && post { // a peer of dfdd41a6 stamps nothing until it has had the node's height
 		return n.admitPost(id)
 	}
 	if !stamped {
@@ -134,7 +123,7 @@ func (n *Node) admitOffered(id txID, message []byte) (_ stamp, fresh bool) {
 	store := n.comet.BlockStore()
 	last := n.committed.above(store, id, min(height, n.applied.Load()))
 	n.awaitApplied(last.height)
-	if last.height > height && (!timed || !n.clock.decidedBefore(last.height, left, store.LoadSeenCommit)) {
+	if last.height > height && (!timed || !n.clock.decidedBefore(last.height, left, n.clockedCommit)) {
 		return stamp{}, false
 	}
 	if height = max(height, last.height); last.floor <= height { // else it is left to nodes that have the blocks between

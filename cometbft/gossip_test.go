@@ -40,7 +40,6 @@ type gossiper struct {
 	telling  sync.Mutex
 	status   func()       // answers a request for its height, once it has told one
 	base     atomic.Int64 // the height of its first block
-	earlier  bool         // it is of 977975b4, and so takes no stamps
 }
 
 func (c *chain) gossiper(node *larkcast.Node) *gossiper {
@@ -93,9 +92,6 @@ func (g *gossiper) answer(status func()) {
 // tell returns once the node knows the peer's height.
 func (g *gossiper) tell(node *cometbft.Node, height int64) {
 	prefix := cometbft.Stamp(height)
-	if g.earlier {
-		prefix = ""
-	}
 	g.answer(func() {
 		var clock string
 		if !g.started.IsZero() {
@@ -140,18 +136,16 @@ func TestAFailedTransactionCanBeSentAgainThroughAPeerThatLags(t *testing.T) {
 	}
 }
 
-func TestPeersOfTheEarlierReleaseAreToldWhichTransactionsCameByTheTopic(t *testing.T) {
+func TestPeersAreToldWhichTransactionsCameByTheTopic(t *testing.T) {
 	e, node, _ := oneOfFour(t)
 	from, to := e.gossiper(e.startPlain(1)), e.gossiper(e.startPlain(2))
-	to.earlier = true
 	to.tell(node, 1)
 	_, err := cometbft.JudgeTransactions(node, e.ctx, []larkcast.Message{{Data: []byte("posted")}})
 	must(t, err)
 	must(t, node.Comet().Mempool().CheckTx([]byte("own"), nil, mempool.TxInfo{}))
-	from.send(cometbft.PostField, "relayed")
-	from.send("", "plain")
 	from.send(cometbft.Stamp(1)+cometbft.PostField, "stamped")
-	to.expect(cometbft.PostField+"posted", "own", cometbft.PostField+"relayed", "plain", cometbft.PostField+"stamped")
+	stamp := cometbft.Stamp(1)
+	to.expect(cometbft.Stamp(0)+cometbft.PostField+"posted", stamp+"own", stamp+cometbft.PostField+"stamped")
 }
 
 func submit(t *testing.T, node *cometbft.Node, tx string) {
@@ -227,8 +221,7 @@ func TestTheSameMemoryCanBeSubmittedAgain(t *testing.T) {
 	}
 }
 
-// peerAfterACut returns the next peer of a node that lags, has given "sent" to a peer that it then lost, and has since taken "unsent".
-func peerAfterACut(t *testing.T, earlier, long bool) *gossiper {
+func TestANodeThatLaggedBeforeACutStampsWhatItHadSent(t *testing.T) {
 	e, node, _ := oneOfFour(t)
 	e.fallBehind(node, 100)
 	first := e.gossiper(e.startPlain(1))
@@ -236,45 +229,14 @@ func peerAfterACut(t *testing.T, earlier, long bool) *gossiper {
 	submit(t, node, "sent")
 	first.expect(cometbft.Stamp(100) + "sent")
 	first.leave(node)
-	if submit(t, node, "unsent"); long {
-		node.AgeStamps()
-	}
+	submit(t, node, "unsent")
 	next := e.gossiper(e.startPlain(2))
-	next.earlier = earlier
 	next.tell(node, 300)
-	return next
-}
-
-func TestANodeThatLaggedBeforeALongCutStampsWhatItHadSent(t *testing.T) {
-	peerAfterACut(t, false, true).expect(cometbft.Stamp(100)+"sent", cometbft.Stamp(300)+"unsent")
-}
-
-func TestANodeThatLaggedBeforeACutOffersItsLastTransactionsAsPosts(t *testing.T) {
-	peerAfterACut(t, true, false).expect(cometbft.PostField+"sent", "unsent")
-}
-
-// Such a peer may have committed it, however little it is ahead. One that is level has no block that the node lacks.
-func TestAPeerOfTheEarlierReleaseChecksWhatIsOfferedAgainIfItIsAhead(t *testing.T) {
-	e, node, _ := oneOfFour(t)
-	first := e.gossiper(e.startPlain(1))
-	first.tell(node, 0)
-	submit(t, node, "early")
-	first.expect(cometbft.Stamp(0) + "early")
-	for height, mark := range []string{"", cometbft.PostField} {
-		next := e.gossiper(e.startPlain(2 + height))
-		next.earlier = true
-		next.tell(node, int64(height))
-		next.expect(mark + "early")
-	}
-}
-
-// Such a peer checks a post against two minutes of blocks, and this cut is longer.
-func TestANodeThatLaggedBeforeACutRepeatsNothingThroughAnEarlierRelease(t *testing.T) {
-	peerAfterACut(t, true, true).expect("unsent")
+	next.expect(cometbft.Stamp(100)+"sent", cometbft.Stamp(300)+"unsent")
 }
 
 func TestANodeThatWasLevelOffersWhatItTookInACutBeforeItHasCaughtUp(t *testing.T) {
-	withBothReleases(t, 0, func(e *embedded, node *cometbft.Node) {
+	expectAccepted(t, 0, func(e *embedded, node *cometbft.Node) {
 		lost := e.gossiper(e.startPlain(1))
 		lost.tell(node, 0)
 		submit(e.t, node, "accepted")
@@ -284,7 +246,7 @@ func TestANodeThatWasLevelOffersWhatItTookInACutBeforeItHasCaughtUp(t *testing.T
 }
 
 func TestANodeThatLagsOffersWhatOnlyAPeerThatLagsHasHad(t *testing.T) {
-	withBothReleases(t, 50, func(e *embedded, node *cometbft.Node) {
+	expectAccepted(t, 50, func(e *embedded, node *cometbft.Node) {
 		e.fallBehind(node, 50)
 		lagging := e.gossiper(e.startPlain(1))
 		lagging.tell(node, 1)
@@ -293,27 +255,14 @@ func TestANodeThatLagsOffersWhatOnlyAPeerThatLagsHasHad(t *testing.T) {
 	})
 }
 
-// withBothReleases has a peer from far ahead join after a scene. It must get "accepted" before a later transaction, and be able to check it.
-func withBothReleases(t *testing.T, stamp int64, scene func(*embedded, *cometbft.Node)) {
-	t.Parallel()
-	for name, earlier := range map[string]bool{"this release": false, "977975b4": true} {
-		t.Run(name, func(t *testing.T) {
-			e, node, _ := oneOfFour(t)
-			scene(e, node)
-			g := e.gossiper(e.startPlain(2))
-			g.earlier = earlier
-			g.tell(node, 100)
-			submit(t, node, "late")
-			nodetest.Until(t, "the peer gets a transaction", func() bool { return len(g.got) > 0 })
-			want := cometbft.Stamp(stamp) + "accepted"
-			if earlier {
-				want = cometbft.PostField + "accepted"
-			}
-			if got := <-g.got; got != want {
-				t.Errorf("the peer got %q, want %q", got, want)
-			}
-		})
-	}
+// expectAccepted has a peer from far ahead join after a scene. It must get "accepted" before a later transaction, and be able to check it.
+func expectAccepted(t *testing.T, stamp int64, scene func(*embedded, *cometbft.Node)) {
+	e, node, _ := oneOfFour(t)
+	scene(e, node)
+	g := e.gossiper(e.startPlain(2))
+	g.tell(node, 100)
+	submit(t, node, "late")
+	g.expect(cometbft.Stamp(stamp) + "accepted")
 }
 
 // The cache has no room, and the validator has restarted, so only its blocks can tell.

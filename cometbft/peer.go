@@ -41,7 +41,6 @@ type streamPeer struct {
 	back           atomic.Pointer[time.Time] // when it first told its height, or ended a silence
 	told           atomic.Pointer[time.Time] // when it last told its height
 	clock          atomic.Pointer[peerClock]
-	stamping       atomic.Bool // it takes stamps, as 977975b4 does not
 	offer          func(*streamPeer, types.Tx) (prefix []byte, _ offering)
 	unheard        atomic.Pointer[addresses] // the validators whose votes it asks for
 	removed        atomic.Bool

@@ -246,11 +246,10 @@ func (ps *peers) receive(p *streamPeer, channel byte, data []byte) (err error) {
 	case *blocksyncpb.StatusRequest:
 		p.unheard.Store(new(decodeUnheard(data)))
 	case *blocksyncpb.StatusResponse:
-		_, rest, stamping := decodeStamp(data)
+		_, rest, _ := decodeStamp(data)
 		if reading, _, ok := decodeClock(rest); ok {
 			p.clock.Store(new(p.clock.Load().with(reading)))
 		}
-		p.stamping.Store(stamping)
 		if p.silent() {
 			p.back.Store(new(time.Now()))
 		}

@@ -88,7 +88,7 @@ func (n *Node) offerDisplaced(p *streamPeer) {
 	for next := 0; p.IsRunning(); {
 		e, number, ok := n.displaced.from(next)
 		done := ok && p.GetHeight() >= e.height
-		if done && p.stamping.Load() && p.base.Load() <= e.height && p.back.Load().After(e.offered) {
+		if done && p.base.Load() <= e.height && p.back.Load().After(e.offered) {
 			done = p.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolpb.Txs{Txs: [][]byte{e.tx}}})
 		}
 		if done {

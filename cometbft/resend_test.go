@@ -207,15 +207,13 @@ func TestAResendOutlastsTheLateBlockInWhichItFailed(t *testing.T) {
 			}
 			e.decideFirst(node, state, typespb.PrecommitType)
 			nodetest.Until(t, "the block has emptied the mempool", func() bool { return node.Comet().Mempool().Size() == 0 })
-			next, earlier, lagging := e.gossiper(e.startPlain(2)), e.gossiper(e.startPlain(3)), e.gossiper(first)
-			earlier.earlier = true
-			earlier.tell(node, 200)
+			next, lagging := e.gossiper(e.startPlain(2)), e.gossiper(first)
 			lagging.tell(node, 0)
 			next.tell(node, 200)
 			next.expect(want...)
 			time.Sleep(time.Second) // for a node that offers too much
-			if len(next.got)+len(earlier.got)+len(lagging.got) > 0 {
-				t.Errorf("the peers got %d, %d and %d more", len(next.got), len(earlier.got), len(lagging.got))
+			if len(next.got)+len(lagging.got) > 0 {
+				t.Errorf("the peers got %d and %d more", len(next.got), len(lagging.got))
 			}
 		})
 	}

@@ -17,7 +17,7 @@ type stamp struct {
 	height int64
 	at     time.Time // when it was made
 	left   time.Time // when the submission first left a node, or earlier. It is zero if that is unknown.
-	post   bool      // it came by the topic, or with a postField, which peers of 977975b4 need
+	post   bool      // it came by the topic, or with a postField
 
 	id      txID          // of one that a peer has offered, until it is among the pooled
 	commits int           // that the application had made when it entered
@@ -128,8 +128,8 @@ func (s *stamps) of(tx types.Tx, chainHeight func() int64) stamp {
 	return *entry
 }
 
-// stampField begins a mempool's message, before the stamp's height. It also begins the StatusResponse of a node that takes stamps.
-// It is protobuf's field 14, which 977975b4 skips.
+// stampField begins a mempool's message, before the stamp's height. It also begins a StatusResponse.
+// It is protobuf's field 14.
 const (
 	stampField   = 0x70
 	maxStampSize = 2*(1+binary.MaxVarintLen64) + len(postField)

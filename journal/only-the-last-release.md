@@ -11,6 +11,7 @@ Each check for an ability of `dfdd41a6` was then dead, and went with its tests: 
 | A pool of connections, one for each topic | shared no connection |
 | A Receipt of 0 before each Subscribe | gave no receipts |
 | The notes on peers that cannot read wide blocks or large votes | was allowed a session at all |
+| In the CometBFT module, marking and withholding entries that are offered again | took no stamps |
 
 Two tests of streams had used an unshared peer to make many handshakes. One now ends the shared connection again and again instead. The other has 16 topics beside the most ordinary services.
 

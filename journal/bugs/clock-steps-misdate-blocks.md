@@ -1,0 +1,35 @@
+# After a step or slew of the clocks, CometBFT committed failed transactions twice, for hours
+
+**Found by** a tester, a model, on real nodes. It was a regression of [dating blocks by their precommits](resend-through-peers-that-were-away.md): no release has it.
+
+## How it showed
+
+The validators' clocks were 5 s fast, and were corrected once. At any later drop of one link for 3 s, 46 to 76 of about 170 failed transactions were committed twice. One node whose clock was slewed by 4 s was enough. A step forward during a cut repeated 14 to 19 of 230.
+
+## Cause
+
+A peer's offer counts as a new submission if its block was decided before the offer left. Blocks were dated by the last commit that came in time.
+
+- The standard for *in time* only ever rose. After a step back every commit was late, so the last timely one stayed, and every later block was dated too early by the step.
+- After a step forward, the next timely commit made all earlier blocks older by the step.
+- A validator whose clock is behind the block's time signs a millisecond after that time. Such a precommit is no reading of its clock. This was read from CometBFT's code, and not seen on real nodes.
+
+## Fix
+
+- If commits keep coming late for 2 s while the node does not lag, they become the standard. The blocks of a cut come in a burst, or while it lags.
+- Each block also gets a date when it comes, by the timely commit before it, and never later than its arrival. Both dates must lie before the offer. A step misleads only one of them.
+- Precommits at a millisecond after the block's time are left out.
+
+The first and third alone still repeated 19 of 232 under the step forward.
+
+## Test
+
+`TestClock_AStepBackMisdatesNoLaterBlock`, `TestClock_AStepForwardMakesNoEarlierBlockOlder` and `TestClock_VotesAtTheBlocksTimeDateNothing` each fail without their part. `TestClock_ASlowCatchUpIsNoStepBack` has the other side. The tester's script repeats nothing with the step back, the slew or the step forward.
+
+## Cost
+
+Up to 65,536 dates, about 3 MB. A block that was missed in a cut during which the clocks stepped can be dated late, and a failed transaction that was sent again is then dropped, as in `dfdd41a6`.
+
+## What is left
+
+Until the new standard stands, the late commits cannot be told from the last ones of a cut on a chain that has halted. `TestClock_AStepBackMisdatesNoBlockAtAll` is expected to fail.

@@ -227,9 +227,7 @@ func (c Config) signers(calls *health.Calls) ([]signer.Signer, error) {
 			return nil, errorOf(ErrInvalid, "signer %d: %w", i+1, err)
 		}
 		if signers[i].InMemory() == nil {
-			watch := &health.SignerWatch{Key: signers[i].Key}
-			calls.Signers = append(calls.Signers, watch)
-			signers[i] = signers[i].Through(timedSigner{private, calls, watch})
+			signers[i].Watch = calls.WatchSigner(signers[i].Key)
 		}
 		if guard, ok := private.(*Guard); ok {
 			private = guard.private

@@ -3,8 +3,6 @@ package larkcast
 import (
 	"cmp"
 	"context"
-	"crypto"
-	"io"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/host/health"
@@ -159,18 +157,4 @@ func timedJudge[T any](calls *health.Calls, as health.Callee, judge func(context
 		defer calls.Ended(as, time.Now())
 		return judge(ctx, items)
 	}
-}
-
-// timedSigner is a signer whose calls are counted.
-type timedSigner struct {
-	crypto.Signer
-	calls *health.Calls
-	watch *health.SignerWatch
-}
-
-func (s timedSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
-	defer s.calls.Ended(health.Signer, time.Now())
-	signature, err := s.Signer.Sign(random, message, options)
-	s.watch.Ended(err)
-	return signature, err
 }

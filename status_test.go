@@ -90,6 +90,37 @@ func TestASignerThatFailsIsNamedUntilItSigns(t *testing.T) {
 	})
 }
 
+// mistakenSigner gives one key's name and another's signatures.
+type mistakenSigner struct {
+	ed25519.PrivateKey
+	named ed25519.PrivateKey
+}
+
+func (s mistakenSigner) Public() crypto.PublicKey { return s.named.Public() }
+
+func TestASignerWithTheWrongKeyIsNamedWhileItIsAsked(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 1)
+		keys, m := net.ListProducers(2), net.Members[0]
+		m.Config.Signers = []crypto.Signer{mistakenSigner{keys[1], keys[0]}}
+		net.StartAll()
+		fail := func(times int) {
+			for range times {
+				_, err := m.SubmitDraft(t.Context(), larkcast.Draft{Producer: larkcast.Key(keys[0][32:]), Body: nodetest.Random(100)})
+				wantError(t, err, larkcast.ErrSigner)
+				time.Sleep(2 * time.Second)
+			}
+		}
+		fail(6)
+		wantNote(t, net.Members, "signer_failing", true)
+		time.Sleep(2 * time.Minute)
+		wantNote(t, net.Members, "signer_failing", false)
+		fail(1)
+		wantNote(t, net.Members, "signer_failing", false)
+	})
+}
+
 func TestASlowApplicationIsNamedWhileItIsSlow(t *testing.T) {
 	t.Parallel()
 	nodetest.Virtual(t, func(t *testing.T) {

@@ -932,6 +932,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [The Kubernetes manifest confirmed nothing](manifest-confirms-nothing.md)
 - [After a pause of the node, a sound upload was called invalid](paused-node-calls-an-upload-invalid.md)
 - [The Rust producer made two blocks of one draft](rust-producer-repeats-an-ambiguous-try.md)
+- [The note on a signer missed a wrong key, and outlasted two old failures](signer-note-misses-a-wrong-key.md)
 - [Readers that had vanished kept their places](vanished-readers-keep-their-places.md)
 - [`publish --producer` with a key of zeros signed with the node's own](zero-producer-signs-with-the-nodes-key.md)
 - [Large answers took memory without a bound](answers-memory.md)
@@ -973,6 +974,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A backlog crawled](backlog-is-reposted-at-half-rate.md)
 - [One mistyped validator key ended every CometBFT node](bad-validator-key-ends-every-node.md)
 - [Askers of one slow holder got the first block last](busy-holder-sends-first-block-last.md)
+- [After a step or slew of the clocks, CometBFT committed failed transactions twice, for hours](clock-steps-misdate-blocks.md)
 - [A CometBFT node hung in Close](close-hangs-beside-the-indexer.md)
 - [An empty body in chunks was refused](empty-chunked-body-refused.md)
 - [A distant CometBFT node fell ever further behind](far-node-never-catches-up.md)

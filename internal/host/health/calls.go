@@ -34,8 +34,8 @@ var callees = [numCallees]struct{ name, code, title, harm string }{
 
 // Calls times the node's calls to its application. It is safe for concurrent use.
 type Calls struct {
-	// Signers is set before the first call.
-	Signers []*SignerWatch
+	// signers is set before the first call.
+	signers []*signerWatch
 
 	sums [numCallees]struct {
 		count, slow    atomic.Uint64

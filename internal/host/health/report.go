@@ -121,7 +121,7 @@ func (m *Monitor) Report() *Report {
 		class := wire.Class(i)
 		r.SentBytes[class.String()], r.QueuedBytes[class.String()] = sent, uint64(n.Core.Uplink.Backlog(class))
 	}
-	r.Calls, r.failingSigners = n.Calls.counts(), signerNotes(n.Calls.Signers)
+	r.Calls, r.failingSigners = n.Calls.counts(), signerNotes(n.Calls.signers)
 	r.ExcludedKeys = n.excludedKeys(r.Chain.Excluded)
 	r.Drops, r.Events = n.counts(&r.Driver)
 	r.Notes = slices.Concat(

@@ -26,6 +26,8 @@ type Signer struct {
 	Key ident.Key
 	// NoHints says that it is to be asked for neither hints nor outlines.
 	NoHints bool
+	// Watch, if set, is called before each call to a key that is not in memory. Its result is then told the outcome.
+	Watch   func() (ended func(error))
 	private crypto.Signer
 }
 
@@ -44,12 +46,6 @@ func New(private crypto.Signer) (Signer, error) {
 // Of returns the signer of a key in memory.
 func Of(private ed25519.PrivateKey) Signer {
 	return Signer{Key: ident.KeyOf(private), private: private}
-}
-
-// Through returns the signer with its calls going to a wrapper of its key.
-func (s Signer) Through(wrapper crypto.Signer) Signer {
-	s.private = wrapper
-	return s
 }
 
 // InMemory returns the private key, or nil if signing is a call that may wait or fail.
@@ -80,6 +76,10 @@ func (s Signer) Sign(e *env.Env, arithmetic suite.Suite, message []byte, done fu
 func (s Signer) Call(arithmetic suite.Suite, message []byte) (sig block.Signature, err error) {
 	if private := s.InMemory(); private != nil {
 		return arithmetic.Sign(private, message), nil
+	}
+	if s.Watch != nil {
+		ended := s.Watch()
+		defer func() { ended(err) }()
 	}
 	answer, err := s.private.Sign(rand.Reader, message, crypto.Hash(0))
 	if err != nil {

@@ -30,6 +30,7 @@ This page has the rest.
 ## Changed with the rule
 
 - Not yet read by a second model: after a brief pause the checker demands readiness in a minority only until the node's clock jumps ahead by 15 s or more, or it is alone for 8 s. The protocol excuses only the initial sync that follows the pause.
+  A gap is not held against a version that the application has had, if it lacks another of that number. That one is judged as before: in `603000252` no disk had it.
   `TestPeersInAMinorityAreAQuorumOnlyAfterABriefPause` has four more nodes that never get ready, and must still be caught. The checker also [judges a heal](bugs/checker-blames-healed-nodes.md) of a real run at its next edge.
 - With [cheaper meetings](cheap-meetings.md), and not yet read by a second model: a test's `alter` sees each message of a bundle. `skippingWorld` keeps the old blocks from the nodes with a checkpoint, which could fetch them by chance.
   `TestMeasuredSpeedsSlowTheInboundQueuesOfSomeMachines` times a packet on each link, since its p99 rested on one machine's luck. `TestANodeThatLagsCallsTheCrawlSlowlyAndSaysSo` checks the pace in place of the window.

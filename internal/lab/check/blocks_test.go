@@ -327,6 +327,7 @@ func TestOnceInOrderNoGaps(t *testing.T) {
 			w.nodes[5].Stream = w.nodes[5].Stream[:2]
 			w.nodes[5].Gap(20*sec, w.headers[1].Producer, 3, 4)
 		}, breaks(check.FalseGap)},
+		{"a gap over a block that it has had", func(w *world) { w.nodes[5].Gap(20*sec, w.headers[1].Producer, 4, 4) }, breaks(check.FalseGap)},
 		{"a gap after two hours away", func(w *world) {
 			w.plan.End = 3 * time.Hour
 			w.suffer(fault(scenario.Kill, 5*sec, 2*time.Hour, 5))

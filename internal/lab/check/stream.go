@@ -256,10 +256,13 @@ func (a *application) mayHaveForked(place position) bool {
 }
 
 // checkGone holds that a range which the stream passes over has no retained block that was to be had.
-// A full disk may give up the blocks of a producer that is not listed.
+// A full disk may give up the blocks of a producer that is not listed. A gap names only numbers, so one of which
+// the application has had a version is judged by those that it lacks, if there are any.
 func (a *application) checkGone(e record.Event, first, last uint64) {
+	lacked := func(v *version) bool { return v.born <= e.At && !a.has(v.Block) }
 	for _, v := range a.versions {
-		if v.Producer == e.Producer && first <= v.Seq && v.Seq <= last && v.retained(e.At) &&
+		forRival := a.has(v.Block) && slices.ContainsFunc(a.byPlace[positionOf(v.Block)], lacked)
+		if v.Producer == e.Producer && first <= v.Seq && v.Seq <= last && v.retained(e.At) && !forRival &&
 			a.toBeHad(v, a.n, e.At) && !a.n.unlisted[v.producer.Index].and(a.n.full).meets(v.at, e.At) {
 			a.violate(FalseGap, "%v passed over %v at %s, though it was retained and to be had", a.n, v, stamp(e.At))
 			return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
@@ -187,6 +188,42 @@ func TestHalfOfAListThatMixesFamiliesIsNoQuorum(t *testing.T) {
 	n.start()
 	if w.clock.RunUntil(time.Minute, n.Ready) {
 		t.Error("two of four bootstrap nodes are a quorum")
+	}
+}
+
+// From inside, this list looks like the one above with all nodes of one family up.
+func TestBootstrap_AListByTwoLiteralsStartsWithOneFamilyDead(t *testing.T) {
+	knownbug.Expect(t, "with every node up")
+	w := idleWorld(t, 3, 1)
+	for _, n := range w.nodes {
+		for _, listed := range w.nodes {
+			dead := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(listed.index))
+			n.bootstrap = append(n.bootstrap, chain.BootstrapAt(listed.address(), dead)...)
+		}
+		n.start()
+	}
+	if n := w.nodes[0]; !w.clock.RunUntil(time.Minute, n.Ready) {
+		t.Errorf("with every node up it says %q", n.Why())
+	}
+}
+
+// The block has never left its producer, which is the node's only peer, and then needs 4 s.
+func TestBehind_NotForAnOnlyPeersBlockThatComesInTime(t *testing.T) {
+	knownbug.Expect(t, "unready for a block that comes")
+	w := newWorld(t, 2, 1)
+	producer, n := w.nodes[0], w.nodes[1]
+	w.isolate(producer.index)
+	h := producer.answer(w.body(1<<20), 0).Header
+	w.run(15 * time.Second)
+	producer.up = 250_000
+	w.isolate()
+	lapsed := false
+	w.until(10*time.Second, "the block has come", func() bool {
+		lapsed = lapsed || !n.Ready()
+		return n.holds(h)
+	})
+	if lapsed {
+		t.Error("the node was unready for a block that comes in time")
 	}
 }
 

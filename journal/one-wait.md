@@ -11,8 +11,9 @@ It counts [from the end of the turn](bugs/wait-begins-in-the-past.md) in which i
 | --- | --- |
 | For named blocks, those of latecomers, overdue ones, and a key's hole | Bytes, each of which counts once |
 | To gain on overdue blocks | The fewest bytes lacked so far |
+| For the trusted nodes' lists | Parts of a first answer that tell something new |
 | For an application that defers blocks | Missed blocks saved |
-| For the answers of other peers, trusted nodes, recorders and surveys | None: they are never renewed |
+| For the answers of other peers, recorders and surveys | None: they are never renewed |
 
 ## What a start waits for
 

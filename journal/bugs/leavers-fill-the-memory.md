@@ -24,7 +24,7 @@ Neither was built.
 ## Test
 
 `TestScaleDown_BootstrapNodesCountThoughLeaversFillTheMemory` and `TestScaleDown_OtherPeersCountThoughLeaversFillTheMemory`, which failed before.
-The second used to plant the memory in the store. It now lets 65 of 69 nodes leave, and restarts twice.
+The second used to plant the memory in the store. It now lets 65 of 69 nodes leave, and restarts twice. The tester's script passes with 110 real nodes and one bootstrap node.
 
 ## Cost
 

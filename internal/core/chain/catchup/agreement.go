@@ -122,7 +122,7 @@ func (ag *Agreement) Review() (startAgain bool) {
 	}
 	ag.starting, ag.suspend = starting, ag.node.Env.LastSuspend().Number
 	for _, v := range ag.views {
-		if v.comparison != nil && now-v.comparison.answered >= log.AnswerWait {
+		if v.comparison != nil && ag.node.Unanswered(v.comparison.answered) {
 			v.endComparison()
 			v.due = true
 		}
@@ -158,17 +158,17 @@ func (ag *Agreement) reviewWait() (startAgain bool) {
 	}
 	var times []env.Time
 	for _, v := range ag.views {
-		times = append(times, v.progressed)
+		times = append(times, v.wait.Since())
 	}
 	progressed, anyListed := quorum.Highest(times, most)
-	if ag.holding && now-max(ag.heardAt, progressed) >= log.AnswerWait {
+	if ag.holding && ag.node.Unanswered(max(ag.heardAt, progressed)) {
 		ag.quotesCount, ag.allStale = true, true
 		ag.count() // while a seal still drops the blocks that wait
 		ag.holding = false
 	}
 	ag.askQuotes()
 	unheard := log.Count(ag.views, func(v *view) bool { return !v.fresh })
-	if ag.starting && anyListed && (unheard >= most || len(ag.pending) > 0) && now-max(ag.patientFrom, progressed) < log.AnswerWait {
+	if ag.starting && anyListed && (unheard >= most || len(ag.pending) > 0) && !ag.node.Unanswered(max(ag.patientFrom, progressed)) {
 		return false
 	}
 	// The answers that the initial sync has had so far leave out the added keys, and it has long given up on those that it put off.

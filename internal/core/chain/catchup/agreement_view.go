@@ -29,9 +29,10 @@ type view struct {
 	wholeAsOf env.Time
 	// forgetsSeals says that the node runs dfdd41a6, whose seals end with their entries, and which states no returns.
 	forgetsSeals bool
-	// progressed is when a part before that one last changed a state. learned says that the part in hand has.
-	progressed env.Time
-	learned    bool
+	// newParts counts the parts before that one which have changed a state, and renews wait. learned says that the part in hand has.
+	newParts int64
+	wait     env.Wait
+	learned  bool
 
 	inquiry    *trust.Inquiry
 	comparison *comparison
@@ -175,7 +176,8 @@ func (ag *Agreement) advance(v *view, reached wire.KeysQuery) {
 // notePart follows a part of an answer that is not its last.
 func (ag *Agreement) notePart(v *view) {
 	if v.whole = false; v.learned && !v.fresh {
-		v.progressed = ag.node.Now()
+		v.newParts++
+		v.wait.Advance(ag.node.Now(), v.newParts, 1)
 	}
 	v.learned = false
 }

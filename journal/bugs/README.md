@@ -932,6 +932,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [The Kubernetes manifest confirmed nothing](manifest-confirms-nothing.md)
 - [After a pause of the node, a sound upload was called invalid](paused-node-calls-an-upload-invalid.md)
 - [The Rust producer made two blocks of one draft](rust-producer-repeats-an-ambiguous-try.md)
+- [A signer in Rust could not refuse](rust-signer-cannot-refuse.md)
 - [The note on a signer missed a wrong key, and outlasted two old failures](signer-note-misses-a-wrong-key.md)
 - [Readers that had vanished kept their places](vanished-readers-keep-their-places.md)
 - [`publish --producer` with a key of zeros signed with the node's own](zero-producer-signs-with-the-nodes-key.md)

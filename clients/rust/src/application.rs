@@ -24,6 +24,13 @@ use tokio::net::UnixListener;
 use crate::encoding::{self, Base64};
 use crate::{BlockId, Hash, Key};
 
+/// The error of a signer that works, and will not sign a message: as for a block's number that it has signed before.
+///
+/// The node then asks for the same block in the other forms that an earlier try can have had. Any other error is a fault of the signer.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct WontSign(pub String);
+
 /// A judge's answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -156,7 +163,7 @@ impl Application {
         self.remote_signer(secret.public(), move |message| std::future::ready(Ok(secret.0.sign(&message).to_bytes())))
     }
 
-    /// Answers `--signer` for a key that is elsewhere. Sign each message as it is, with plain Ed25519.
+    /// Answers `--signer` for a key that is elsewhere. Sign each message as it is, with plain Ed25519, or fail with a [`WontSign`].
     ///
     /// Every message begins with `larkcast `, so the key may sign other things that do not. Give signatures to the node alone.
     pub fn remote_signer<F>(mut self, key: Key, sign: impl Fn(Bytes) -> F + Send + Sync + 'static) -> Self
@@ -233,7 +240,7 @@ fn given<'a, T>(handler: Option<&'a T>, what: &str) -> Result<&'a T, Failure> {
 
 fn failed(cause: BoxError) -> Failure {
     log::warn!("failing a call of the node: {cause}");
-    (StatusCode::INTERNAL_SERVER_ERROR, cause.to_string())
+    (if cause.is::<WontSign>() { StatusCode::FORBIDDEN } else { StatusCode::INTERNAL_SERVER_ERROR }, cause.to_string())
 }
 
 async fn judge<T: DeserializeOwned>(judge: Option<&Judge<T>>, batch: Json<Batch<T>>) -> Result<Json<Value>, Failure> {

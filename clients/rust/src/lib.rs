@@ -15,7 +15,7 @@ mod publish;
 mod topics;
 mod votes;
 
-pub use application::{Application, Header, OfferedMessage, OfferedVote, SecretKey, Verdict};
+pub use application::{Application, Header, OfferedMessage, OfferedVote, SecretKey, Verdict, WontSign};
 pub use bytes::Bytes;
 pub use client::{Client, Head, Note, Status};
 pub use error::{Code, Error, Refusal, Result};

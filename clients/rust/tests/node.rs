@@ -357,6 +357,25 @@ async fn an_application_judges_signs_and_serves() {
     assert_eq!(http.post("http://app/v1/sign").json(&other_use).send().await.unwrap().status(), 403);
 }
 
+#[tokio::test]
+async fn a_signers_refusal_is_no_fault() {
+    let (socket, key) = (tempfile::tempdir().unwrap(), SecretKey::from_seed([7; 32]).public());
+    let socket = socket.path().join("app.sock");
+    let application = Application::new().remote_signer(key, |message| {
+        ready(Err(if message.ends_with(b"no!") {
+            larkcast::WontSign("signed before".into()).into()
+        } else {
+            "down".into()
+        }))
+    });
+    tokio::spawn(application.listen(&socket).unwrap());
+    let http = reqwest::Client::builder().unix_socket(socket).build().unwrap();
+    for (message, status) in [("bGFya2Nhc3Qgbm8h", 403), ("bGFya2Nhc3Qg", 500)] {
+        let request = serde_json::json!({ "key": key, "messages": [message] });
+        assert_eq!(http.post("http://app/v1/sign").json(&request).send().await.unwrap().status(), status);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_largest_votes_are_signed_judged_and_proved() {
     let (network, secret) = (Network::new(), SecretKey::from_seed([6; 32]));

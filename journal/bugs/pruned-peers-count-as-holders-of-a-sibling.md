@@ -1,4 +1,4 @@
-# Peers that had pruned a number counted as holders of its sibling (open)
+# Peers that had pruned a number counted as holders of its sibling
 
 **Found by** CI, in seed 156 of `TestDeliveryThroughHeaderSwitches`, once the timing of starts had moved. `dfdd41a6` has the same rule.
 
@@ -7,9 +7,8 @@ For 3 s it asked another for that block's age, in vain, and for 1.5 s of those i
 
 **Cause.** A peer counted as a long holder of an awaited sibling if its head showed other forks than the node's. So did every peer that had pruned a fork which the node still held. Six of eight had.
 
-**Proposed fix.** With [a patch of one line](../alternatives/pruned-peers-hold-no-sibling.patch), a peer whose history begins above the sibling counts only if it has offered that block.
-The test, the package and delivery seeds 130 to 229 pass with it, but for [seed 200](gap-for-a-damaged-block-that-was-read.md). It is not applied: it changes when such a node polls, and the other sweeps have not run with it.
+**Fix.** A peer whose history begins above the sibling counts only if it has offered that block.
 
-**Its cost.** A peer that keeps the sibling below a hole in its history would count only once it has offered it. No message or format changes.
+**Cost.** A peer that keeps the sibling below a hole in its history counts only once it has offered it. No message or format changes.
 
-**Test.** `TestSibling_PeersThatHavePrunedItsNumberMakeNoNodeBehind` is marked, and the seed is in `openDeliveries`. Peers that begin at a checkpoint did not show it: they fetch down to a fork inside the window.
+**Test.** `TestSibling_PeersThatHavePrunedItsNumberMakeNoNodeBehind` was marked. The seed passes with no excuse. Peers that begin at a checkpoint did not show it: they fetch down to a fork inside the window.

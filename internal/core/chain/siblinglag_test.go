@@ -3,13 +3,11 @@ package chain_test
 import (
 	"testing"
 	"time"
-
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 )
 
 // The heads of peers that have pruned a fork differ from the node's for good. Only one slow peer has the sibling.
 func TestSibling_PeersThatHavePrunedItsNumberMakeNoNodeBehind(t *testing.T) {
-	knownbug.Expect(t, "the node is not ready")
+	t.Parallel()
 	w := newWorld(t, 10, 1)
 	producer, holder, n := w.nodes[0], w.nodes[1], w.nodes[2]
 	holder.up = 20e3

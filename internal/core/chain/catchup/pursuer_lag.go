@@ -68,9 +68,10 @@ func (pu *Pursuer) isSibling(w *Want) bool {
 // holdsOldSibling reports whether a claim's peer may have held an awaited sibling for SettleTime. A head does not say since when a version
 // is held, so the node takes the earliest time that is possible. Nor does it name every version, so an offer will do too.
 // Forks can differ for other causes, and no request for a deferred block ever shows that. So of one that few offer, only offers count.
+// The same goes for a peer whose history begins above the sibling.
 func (pu *Pursuer) holdsOldSibling(w *Want, cl *peers.Claim) bool {
 	fewOffer := w.NotYet() && len(w.Holders()) < log.Panel
-	shown := slices.Contains(w.Holders(), cl.Row.Peer) || !fewOffer && pu.logs.ShowsSibling(w.Log, &cl.Head)
+	shown := slices.Contains(w.Holders(), cl.Row.Peer) || !fewOffer && cl.Base <= w.Header.Seq && pu.logs.ShowsSibling(w.Log, &cl.Head)
 	return pu.node.Now()-max(w.Born, cl.Agreed) >= log.SettleTime && shown && !w.LackedBy(cl.Row.Peer)
 }
 

@@ -193,7 +193,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 - [One accepted gap hid every later damaged sibling below it](accepted-gap-hides-later-damage.md)
 - [A consumer's node left a confirmed sibling on an archive](consumer-leaves-a-sibling-on-an-archive.md)
-- [A reader gets a gap for a damaged block that it has had (open)](gap-for-a-damaged-block-that-was-read.md)
+- [A reader got a gap for a damaged block that it had had](gap-for-a-damaged-block-that-was-read.md)
 - [An unconfirmed replacement hid the gap of a confirmed block](pending-replacement-hides-a-gap.md)
 - [A returned primary skipped its standby's first confirmed blocks](returned-primary-skips-its-standbys-blocks.md)
 - [An expired sibling was a gap, though an archive had it](expired-sibling-is-a-false-gap.md)
@@ -332,7 +332,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 
 ## Starts and readiness
 
-- [Peers that had pruned a number counted as holders of its sibling (open)](pruned-peers-count-as-holders-of-a-sibling.md)
+- [Peers that had pruned a number counted as holders of its sibling](pruned-peers-count-as-holders-of-a-sibling.md)
 - [One restart after a large scale-down hung](leavers-fill-the-memory.md)
 - [A start's wait for silent peers began in the past](wait-begins-in-the-past.md)
 - [A trusted node read all former keys every second](trusted-node-restates-every-key.md)

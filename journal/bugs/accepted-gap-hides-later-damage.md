@@ -10,7 +10,15 @@
 
 **Cost.** A cursor that is cut to fit a URL gives up that name, and meets the gap again. No format changes.
 
-**What is left.** A position has 16 places for such names and others. Once all are taken, the old rule holds, or a reader would meet 17 gaps in turn for good (`TestDamagedVersion_EachOfManyIsAGap`, expected to fail).
-More places need a format that `dfdd41a6` would refuse.
+**Test.** `TestDamagedVersion_IsAGapThoughThePositionIsVague` failed before.
 
-**Test.** `TestDamagedVersion_IsAGapThoughThePositionIsVague` failed before. `TestDamagedVersion_ManyGapsEndToo` holds the bound.
+## A full position
+
+A position has 16 places for such names and others. Once all were taken the old rule held, or a reader would have met 17 gaps in turn for good. So a damaged sibling was still skipped in silence, after many forks too.
+
+**Fix.** One more name is the sum of the checksums of the node's lowest damaged blocks, up to the one that was accepted. Gaps come in that order, so the run grows with each, and they end.
+The node also tries all its damaged blocks but one, so a further loss gives only its own gap. The rule for full positions is deleted. More places would have needed a format that `dfdd41a6` refuses.
+
+**Cost.** If several blocks are damaged at once, or one is healed or pruned, a reader with over 15 such gaps meets the older ones again. A name can match by chance, about once in 100 million for each damaged block.
+
+**Test.** `TestDamagedVersion_EachOfManyIsAGap` was marked. It now demands exactly one gap for each of 38 losses, in three orders. `TestDamagedVersion_ManyGapsEndToo` has them come in batches.

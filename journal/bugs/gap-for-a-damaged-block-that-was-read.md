@@ -1,4 +1,4 @@
-# A reader gets a gap for a damaged block that it has had (open)
+# A reader got a gap for a damaged block that it had had
 
 **Found by** CI, in seed 200 of both delivery schedules, once the timing of starts had moved.
 
@@ -7,6 +7,14 @@
 **Cause.** Across the hole no headers link the position to the fork, so a contested version is owed, with `possible` set. Since `b911a330` a damaged version that is owed is sought, and is a gap if nobody has it.
 The seed fails alike without [the later rule for accepted gaps](accepted-gap-hides-later-damage.md).
 
-**Why it stays.** The node cannot tell this reader from one that has missed the version. To pass over such a block, as `dfdd41a6` did, would lose it for that one with no gap. A fix needs positions that remember more.
+**Fix.** A position that takes a sibling names the taken versions of that number among what it has had, while half of those 16 places are spare. A stream waits for no damaged block that is named there, unless it may have come as `rejected`.
+To pass over every unproven damaged block, as `dfdd41a6` did, would lose it with no gap for a reader that has missed it.
 
-**Test.** `TestDamagedVersion_ThatTheReaderHasHadIsNoGap` is marked. The seed is in `openDeliveries`: it may fail with this one message, and is then skipped from that point on.
+**Cost.** A forked key's position grows by up to 32 bytes. `dfdd41a6` keeps those names, and reads them rightly.
+
+**Test.** `TestDamagedVersion_ThatTheReaderHasHadIsNoGap` was marked. The seed passes with no excuse.
+
+## What is left
+
+From a key's fifth fork on the gap can still come (`TestDamagedVersion_ThatAFullPositionHasHadIsNoGap`). Between two anchors only the missing headers say whether a held block is the reader's ancestor, or the start of a branch that it never saw.
+The node's disk looks the same in both runs, so the position would have to name every forked number that it has passed.

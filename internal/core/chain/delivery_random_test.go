@@ -5,14 +5,12 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/env"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -26,15 +24,6 @@ var (
 	firstDeliverySchedule = flag.Uint64("first-delivery-schedule", 1, "the first seed of TestDeliveryThroughRandomFaults")
 	deliverySchedules     = flag.Uint64("delivery-schedules", 8, "how many seeds it runs")
 )
-
-// openDeliveries may fail with these words, and in no other way. Any change of timing decides anew whether they do.
-// Each cause has a row in docs/known-issues.md, and a marked test that shows it whatever the timing.
-var openDeliveries = map[uint64]string{
-	// Peers that have pruned a fork count as holders of a sibling that a node awaits. It is unready for 1.5 s.
-	156: `unready: node 7 says "it is fetching blocks that it missed"`,
-	// A node on an old disk has a damaged version that has expired elsewhere, and cannot tell that its reader has had it.
-	200: "false gap: from 1 to 1, though node 0 is in reach (reader 2 at node 0)",
-}
 
 // The parts that the nodes of a deliveryRun play, by index.
 const (
@@ -51,8 +40,6 @@ const (
 type deliveryRun struct {
 	*world
 	rand *rand.Rand
-	// open is the seed's entry in openDeliveries, if any.
-	open string
 	// switches draws the changes of the header version, or is nil.
 	switches *rand.Rand
 	key      ident.Key
@@ -127,7 +114,7 @@ func runDeliveryWith(t *testing.T, seed uint64, switches *rand.Rand) {
 	t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 		t.Parallel()
 		r := newDeliveryRun(t, seed)
-		r.switches, r.open = switches, openDeliveries[seed]
+		r.switches = switches
 		r.suffer(20 + r.rand.IntN(30))
 		r.leaveAbsentees()
 		r.outlastRetention()
@@ -323,9 +310,6 @@ func (r *deliveryRun) note(format string, args ...any) {
 // fail ends the test with what each node holds.
 func (r *deliveryRun) fail(format string, args ...any) {
 	r.t.Helper()
-	if fmt.Sprintf(format, args...) == r.open && os.Getenv(knownbug.Show) == "" {
-		r.t.Skipf("known bug, still there: %s", r.open)
-	}
 	for _, n := range r.nodes {
 		var held []string
 		for _, h := range r.held(n) {

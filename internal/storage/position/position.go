@@ -96,13 +96,6 @@ func (m Mark) Forgo(seq uint64) Mark {
 	return t.Mark()
 }
 
-// ForgoBlock is Forgo for a block that the node lists, though its body is damaged. The mark names it, so that no other is passed over.
-func (m Mark) ForgoBlock(p Position) Mark {
-	t := m.Forgo(p.Seq).tree()
-	t.had = putFirst(t.had, ^p.checksum(), maxHad)
-	return t.Mark()
-}
-
 // Without returns the mark of a new reader that does without an expired block, if it has begun beyond that.
 func (m Mark) Without(expired Position) Mark {
 	t := m.tree()

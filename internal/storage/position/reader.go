@@ -108,7 +108,7 @@ func (r *Reader) Began() uint64 { return r.began }
 
 // Missed reports whether the reader has passed the number of a branch's end, since its start, without taking that block.
 func (r *Reader) Missed(h *block.Header) (perhaps, surely bool) {
-	end, lineage := Position{h.Producer, h.Seq, h.Hash}, h.LongLineage()
+	end, lineage := positionOf(h), h.LongLineage()
 	took := func(b *branch) bool { return b.ref.fits(lineage) || b.anchorAt(end.Seq).fits(lineage) }
 	perhaps = r.began < end.Seq && end.Seq <= r.Seq && end != r.Position && !slices.ContainsFunc(r.branches, took)
 	return perhaps, perhaps && end.Seq > r.vague
@@ -130,7 +130,7 @@ func LinkTo(h *block.Header) Link {
 // Lacks reports whether the reader has passed a block's number, since its start, and none of its branches can run through that block.
 // No branch through a block beside it does. The mark remembers a yes among what it has had, since its anchors move on.
 func (r *Reader) Lacks(h *block.Header, beside []Link) bool {
-	p := Position{h.Producer, h.Seq, h.Hash}
+	p := positionOf(h)
 	_, surely := r.Missed(h)
 	own, _ := r.namesAt(h)
 	unnamed := func(b *branch) bool {
@@ -160,7 +160,7 @@ func (r *Reader) CameBy(h *block.Header) bool {
 // Unsure reports whether the reader has gone beyond a block's number, since its start, and nothing says which version it took.
 func (r *Reader) Unsure(h *block.Header) bool {
 	own, other := r.namesAt(h)
-	return r.began < h.Seq && h.Seq < r.Seq && !own && !other && !r.Handed(Position{h.Producer, h.Seq, h.Hash})
+	return r.began < h.Seq && h.Seq < r.Seq && !own && !other && !r.Handed(positionOf(h))
 }
 
 // NamesBetween reports whether the position names a block from first to last, since its start: whether it can have Avoided any there.
@@ -289,7 +289,7 @@ func (r *Reader) Take(h *block.Header, network Network) {
 	next, unnamed := h.Seq > r.Seq, !r.main().ref.known()
 	versions := r.history.Between(h.Seq, h.Seq)
 	rejected := slices.ContainsFunc(versions, func(held Block) bool { return held.Rejected && held.SameBlock(h) })
-	r.remember(Position{h.Producer, h.Seq, h.Hash}, !rejected)
+	r.remember(positionOf(h), !rejected)
 	r.take(Block{Header: h, Lineage: h.LongLineage(), Rejected: rejected}, versions, network)
 	if next {
 		r.view = nil
@@ -318,6 +318,9 @@ func (r *Reader) take(b Block, versions []Block, network Network) {
 	if r.view != nil {
 		r.view.note(b, on)
 		r.keepIfEnd(b)
+	}
+	if b.Seq <= r.Seq && len(versions) > 1 {
+		r.keepVersions(b)
 	}
 	r.nameHeader(b, on, versions)
 	if r.siblings++; b.Rejected {

@@ -47,8 +47,7 @@ type view struct {
 }
 
 func (t *tree) newView(history History, first, last uint64, near ...uint64) *view {
-	// A reader that has accepted the loss of a damaged version does not wait for it. It gets it if it is ever whole again.
-	held := slices.DeleteFunc(history.Outline(first, last, near), func(b Block) bool { return b.Damaged && t.hasForgone(b.Header) })
+	held := t.withoutNeedless(history, history.Outline(first, last, near))
 	v := &view{history: history, first: first, salt: t.salt, blocks: make([]verdict, len(held))}
 	for i, b := range held {
 		v.blocks[i].Block = b
@@ -221,13 +220,7 @@ func (t *tree) sought(v *view, b *verdict) bool {
 
 // lacked reports whether the mark remembers that the reader has missed a block: see Lacks. The node may hold no other version of it.
 func (t *tree) lacked(h *block.Header) bool {
-	return slices.Contains(t.had, ^Position{h.Producer, h.Seq, h.Hash}.checksum())
-}
-
-// hasForgone reports whether the reader has accepted the loss of a block: see ForgoBlock. A mark with no room left may have
-// forgotten that, and would meet the same gaps in turn for good.
-func (t *tree) hasForgone(h *block.Header) bool {
-	return h.Seq <= t.vague && (t.lacked(h) || len(t.had) == maxHad)
+	return slices.Contains(t.had, ^positionOf(h).checksum())
 }
 
 // crossedAt reports whether a branch begins at a number that another passes, with a parent from after the reader's start.

@@ -48,15 +48,18 @@ func TestTheTextOfACursorIsFixedAndURLSafe(t *testing.T) {
 	if got, want := position.Thin(rewritten(withoutInner), 1+len(position.AppendMarks(nil, rewritten(withHalves)))), rewritten(withHalves); !slices.Equal(got, want) {
 		t.Errorf("cut short, it is %s", stream.Cursor(got))
 	}
+	// withoutVersions is withSiblings as dfdd41a6 wrote it, without the versions of its forked numbers.
+	const withoutVersions = "c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwk_uYYfsgAAAAQBW4qx3gQB1kLfoE8IzJQvSq-oP19Ot1RjhGFoGvrn_9qH37zCEh6JyPKEIAgDdR2iB0lA30jmwuZzAAAAAAAeSRzkx58-xEUqJcgAAAAA3QLEPMsau4qwC-n--agpDw"
 	for text, want := range map[string]stream.Cursor{
 		"c1_____w": nil,
 		"c1AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAB_sAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAATKWm3A":       {position.Old(twoProducers[0].Position)},
 		"c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwksuYYfsggJAAAAAAHZbxyF": parsed(t, st.After(alice[8]), "b9861fb2"),
 		"c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwksuYYfsgUJAwAAAAH_GAeV": parsed(t, st.After(alice[8]), "00000006b9861fb2"),
-		withTrail:    rewritten("c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAhEAAAAAAcIAAAAAgGAgIDYDwFXT9gb"),
-		withRefs:     rewritten("c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwlUuYYfsggJAAAAAgKAgIDYD4CAgAgB4rF2rg"),
-		withCrossing: rewritten("c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwlUuYYfsgUJAwAAAgKAgIDYD4CAgAgB4XK_xQ"),
-		"c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwk_uYYfsgAAAAQBW4qx3gQB1kLfoE8IzJQvSq-oP19Ot1RjhGFoGvrn_9qH37zCEh6JyPKEIAgDdR2iB0lA30jmwuZzAAAAAAAeSRzkx58-xEUqJcgAAAAA3QLEPMsau4qwC-n--agpDw": withSiblings,
+		withTrail:       rewritten("c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAhEAAAAAAcIAAAAAgGAgIDYDwFXT9gb"),
+		withRefs:        rewritten("c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwlUuYYfsggJAAAAAgKAgIDYD4CAgAgB4rF2rg"),
+		withCrossing:    rewritten("c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwlUuYYfsgUJAwAAAgKAgIDYD4CAgAgB4XK_xQ"),
+		withoutVersions: rewritten(withoutVersions),
+		"c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwk_uYYfsgAAAAQBW4qx3gQB1kLfoGMIzJQvSq-oP19Ot1RjhGFoGvrn_9qH37zCEh6JyPKEIAgDdR2iB0lA30jmwuZzAAAAAABYMLo7Hkkc5GicVEvHnz7ERSolyApQN5UN8djIHzbjOgAAAADdAsQ8yxq7irAL6f6gC_1P": withSiblings,
 		withoutInner: rewritten(withoutInner),
 		withHalves:   position.Thin(withSiblings, 1+len(position.AppendMarks(nil, rewritten(withHalves)))),
 	} {

@@ -136,57 +136,100 @@ func TestDamagedVersion_IsAGapThoughThePositionIsVague(t *testing.T) {
 	expect(t, f, "gap(a2-2)")
 }
 
-// The node is on an old disk, so no headers link the reader's position to the fork.
-func TestDamagedVersion_ThatTheReaderHasHadIsNoGap(t *testing.T) {
-	knownbug.Expect(t, "a gap for block 2")
-	own := signed(26)
-	sibling := st.Extend(st.After(own[0]), "sibling", 1)[0]
-	s := rotten(t, own[1], slices.Concat(own[:3], []store.Item{sibling}, own[24:])...)
-	f := stream.Follow(s, reached(t, append(slices.Clone(own), sibling)))
+func TestDamagedVersion_ThatTheReaderHasHadIsNoGap(t *testing.T) { resumeAboveADamagedFork(t, 0) }
+
+func TestDamagedVersion_ThatAFullPositionHasHadIsNoGap(t *testing.T) {
+	knownbug.Expect(t, "a gap for block 9")
+	resumeAboveADamagedFork(t, 7)
+}
+
+// resumeAboveADamagedFork has a reader take some forks, and both versions of one more. One of those is damaged on an old disk,
+// where no headers link it to the reader's position.
+func resumeAboveADamagedFork(t *testing.T, earlier int) {
+	own := signed(60)
+	var siblings []store.Item
+	for i := range earlier + 1 {
+		siblings = append(siblings, st.Extend(st.After(own[i]), "sibling", 1)...)
+	}
+	victim := own[earlier+1]
+	s := rotten(t, victim, slices.Concat(own[:earlier+3], siblings, own[58:])...)
+	f := stream.Follow(s, reached(t, slices.Concat(own, siblings)))
 	for range 2 {
 		for e, ok := f.Next(); ok; e, ok = f.Next() {
 			if e.Kind == stream.Gap {
 				t.Fatalf("the reader has had both versions, and gets a gap for block %d", e.Seq)
 			}
 		}
-		s.Leases.SetVersionGone(st.After(own[1]))
+		s.Leases.SetVersionGone(st.After(victim))
 	}
 }
 
-// A position names only 16 of them.
-func TestDamagedVersion_ManyGapsEndToo(t *testing.T) { acceptGaps(t, 16) }
-
+// A position has room for 16 names.
 func TestDamagedVersion_EachOfManyIsAGap(t *testing.T) {
-	knownbug.Expect(t, "after 16 gaps")
-	acceptGaps(t, 38)
+	for name, order := range map[string]func(int) int{
+		"falling":   func(i int) int { return 37 - i },
+		"rising":    func(i int) int { return i },
+		"scattered": func(i int) int { return i * 15 % 38 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRotting(t)
+			for i := range r.siblings {
+				lost := r.siblings[order(i)]
+				if gaps := r.lose(lost); !slices.Equal(gaps, []uint64{lost.Header.Seq}) {
+					t.Fatalf("loss %d, of block %d, gives the gaps %v", i, lost.Header.Seq, gaps)
+				}
+			}
+		})
+	}
 }
 
-// acceptGaps has a reader accept the gaps of 38 damaged siblings, and wants at least so many. They come one by one, the highest first.
-func acceptGaps(t *testing.T, least int) {
-	own, disk := signed(40), memfs.New()
-	s := st.Open(t, disk)
-	st.Save(t, s, 0, own...)
-	var lost []store.Item
-	for seq := 2; seq < 40; seq++ {
-		lost = append(lost, st.Extend(st.After(own[seq-2]), fmt.Sprint("sibling ", seq), 1)...)
-	}
-	at := reached(t, own)
-	for gaps := 0; ; gaps++ {
-		if gaps < len(lost) {
-			st.Save(t, s, 0, lost[len(lost)-1-gaps])
-			rot(t, s, disk, lost[len(lost)-1-gaps])
+func TestDamagedVersion_ManyGapsEndToo(t *testing.T) {
+	r := newRotting(t)
+	for _, batch := range [][]store.Item{r.siblings[18:], r.siblings[:18]} {
+		gaps := r.lose(batch...)
+		if slices.ContainsFunc(batch, func(lost store.Item) bool { return !slices.Contains(gaps, lost.Header.Seq) }) {
+			t.Fatalf("the gaps are %v", gaps)
 		}
-		f := stream.Follow(s, at)
-		expect(t, f, "")
-		for _, p := range s.Leases.WantedVersions() {
-			s.Leases.SetVersionGone(p)
+	}
+}
+
+// rotting is a store with 40 blocks, a reader that has had those, and 38 siblings that are still to come.
+type rotting struct {
+	t        *testing.T
+	disk     *memfs.FS
+	store    *store.Store
+	at       stream.Cursor
+	siblings []store.Item
+}
+
+func newRotting(t *testing.T) *rotting {
+	own, disk := signed(40), memfs.New()
+	r := &rotting{t: t, disk: disk, store: st.Open(t, disk), at: reached(t, own)}
+	st.Save(t, r.store, 0, own...)
+	for seq := 2; seq < 40; seq++ {
+		r.siblings = append(r.siblings, st.Extend(st.After(own[seq-2]), fmt.Sprintf("sibling %02d", seq), 1)...)
+	}
+	return r
+}
+
+// lose saves and damages some siblings, and returns the gaps that the reader then accepts.
+func (r *rotting) lose(siblings ...store.Item) (gaps []uint64) {
+	for _, lost := range siblings {
+		st.Save(r.t, r.store, 0, lost)
+		rot(r.t, r.store, r.disk, lost)
+	}
+	for {
+		f := stream.Follow(r.store, r.at)
+		expect(r.t, f, "")
+		for _, p := range r.store.Leases.WantedVersions() {
+			r.store.Leases.SetVersionGone(p)
 		}
 		e, ok := f.Next()
-		if !ok && gaps >= least {
-			return
-		} else if !ok || e.Kind != stream.Gap || gaps == len(lost) {
-			t.Fatalf("after %d gaps comes %+v", gaps, e)
+		if !ok {
+			return gaps
+		} else if e.Kind != stream.Gap || len(gaps) == len(r.siblings) {
+			r.t.Fatalf("after the gaps %v comes %+v", gaps, e)
 		}
-		at = at.After(&e)
+		gaps, r.at = append(gaps, e.Seq), r.at.After(&e)
 	}
 }

@@ -38,3 +38,15 @@ Searches for readers, and their Lists below the base, are now left out of that c
 
 With that checker, 28 of the first 40 seeds fail on `dfdd41a6`. Of about 1,950 fresh ones (5001 to 5400, 9001 to 9600, and most of 20001 to 21000), two fail, and none saves a block past a seal.
 Seed 20937 is the known issue of a corrected label that expires while a node is away, which needs no seal. In seed 20998 a node asks 39 times in 20 s, after the retention. That one is not traced.
+
+## Promises 4 and 5, and returns
+
+Each calm spell now also checks these, as far as a world without pushes between nodes and without votes has them.
+
+| promise | check |
+| --- | --- |
+| 4 | Honest nodes send at most beta + 2 sizes of a block for each start of a node, a thief's too. Small blocks count with their own size, and there is no allowance. |
+| 5 | A node that has the seal counts each pushed block of the thief as dropped. |
+| 5 | A node that refuses a confirmed block beyond the end names it in its status, if several peers hold it as the last. |
+
+With trusted nodes, a sealed key whose owner is left may now be listed again and removed, while one node is down. That step comes last, so earlier seeds keep their faults. About one seed in 25 has it.

@@ -3,6 +3,7 @@ package chain_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
@@ -49,7 +50,7 @@ func (r *theftRun) sealsKey(lists *network.Network) bool {
 
 // noteSeal notes when a node's lists, or the trusted nodes, first seal the key there.
 func (r *theftRun) noteSeal(n *node) {
-	if at := &r.hosts[n.index]; !at.sealed && n.env != nil && r.sealsKey(n.Network()) {
+	if at := &r.hosts[n.index]; !at.sealed && !r.returned && n.env != nil && r.sealsKey(n.Network()) {
 		at.sealed, at.sealedAt = true, r.clock.Now()
 	}
 }
@@ -71,7 +72,51 @@ func (r *theftRun) watch(n *node) {
 		if list, ok := m.(*wire.List); ok && list.Producer == wire.ProducerOf(r.key) && !forReader(list) {
 			r.hosts[n.index].asked++
 		}
+		if chunk, ok := m.(*wire.Chunk); ok && n.index != accompliceNode {
+			r.served[chunk.Block] += len(chunk.Data)
+		}
 		return m
+	}
+}
+
+// pushForged pushes a thief's block. A node that a list has told of the seal must count it as dropped.
+func (r *theftRun) pushForged(n *node, h *block.Header) {
+	drops := func() (sum uint64) {
+		for name, count := range n.env.Counts() {
+			if strings.HasPrefix(string(name), "drop_block_") {
+				sum += count
+			}
+		}
+		return sum
+	}
+	before := drops()
+	if n.push(h, r.bodies[h.Hash]); r.sealsKey(n.Network()) && drops() == before {
+		r.fail("uncounted drop: node %d, of %s", n.index, describe(h))
+	}
+}
+
+// wantNoFlood checks the mean of promise 4 for each block, with each start as a further node. It is stricter than the promise,
+// which counts a small block as 64 KB and has allowances.
+func (r *theftRun) wantNoFlood() {
+	for _, h := range r.signed {
+		if sent, most := r.served[h.Ref()], (int(h.Beta)+2)*int(h.Size)*r.starts; sent > most {
+			r.fail("flood: %d bytes of %s, where %d are allowed", sent, describe(h), most)
+		}
+	}
+}
+
+// wantLossesNamed checks that a node which refuses a confirmed block says so, if its peers show it the block as the last of a history.
+func (r *theftRun) wantLossesNamed() {
+	for _, h := range r.confirmed {
+		isLast := func(n *node) bool { return n.sentry == nil && n.hasBytes(h) && n.Store.Latest(r.key).SameBlock(h) }
+		if h.Producer != r.key || r.hasExpired(h) || r.end == nil || h.Seq <= r.end.Seq || log.Count(r.honest(), isLast) < log.Panel {
+			continue
+		}
+		for _, n := range r.honest() {
+			if n.sentry == nil && !n.holds(h) && h.Seq >= n.Store.Base(r.key) && len(n.Status().Excluded) == 0 {
+				r.fail("silent refusal: node %d lacks %s, and says %+v", n.index, describe(h), n.Status())
+			}
+		}
 	}
 }
 
@@ -149,6 +194,8 @@ func (r *theftRun) settle() {
 	}
 	r.wantDelivered(r.honest()...)
 	r.wantQuiet()
+	r.wantNoFlood()
+	r.wantLossesNamed()
 }
 
 // wantDelivered checks the readers that have been there all along, and a new one at each of some nodes.

@@ -47,10 +47,15 @@ type theftRun struct {
 	owned, forged []*block.Header
 	// end is the block at which the operator retires the key, if any.
 	end *block.Header
+	// returned says that the key has been listed again.
+	returned bool
 	// expired is how many of signed have left retention.
 	expired int
 	readers []*theftReader
 	lastGap env.Time // when one of them last accepted a gap
+	// served counts the bytes of each block that honest nodes have sent, and starts the runs of all nodes.
+	served map[block.Ref]int
+	starts int
 }
 
 // theftHost is what the schedule has done to one node.
@@ -69,7 +74,8 @@ type theftHost struct {
 }
 
 // TestSealsThroughRandomFaults removes a key in each way that the manual has. No node may save what a seal rules out,
-// every confirmed ancestor of the end must reach each reader, and the other key must go on.
+// every confirmed ancestor of the end must reach each reader, and the other key must go on. No block may be sent again and again,
+// and none be refused in silence. That world has neither pushes between nodes nor votes.
 func TestSealsThroughRandomFaults(t *testing.T) {
 	t.Parallel()
 	for seed := *firstTheftSchedule; seed < *firstTheftSchedule+*theftSchedules; seed++ {
@@ -111,13 +117,17 @@ func runTheft(t *testing.T, seed uint64) {
 			r.withdrawSeal()
 			r.suffer(4, r.steal)
 			r.settle()
+		} else if r.sealsKey(r.hosts[firstTrusted].lists) && r.network.Trusted != nil && len(r.forged) == 0 && !r.hosts[ownerNode].gone {
+			r.returnKey()
+			r.suffer(4, r.publishSteady)
+			r.settle()
 		}
 	})
 }
 
 func newTheftRun(t *testing.T, seed uint64) *theftRun {
 	w := idleWorld(t, theftNodes, 2)
-	r := &theftRun{world: w, rand: rand.New(rand.NewPCG(seed, 5)), key: w.nodes[ownerNode].key, bodies: map[ident.Hash][]byte{}}
+	r := &theftRun{world: w, rand: rand.New(rand.NewPCG(seed, 5)), key: w.nodes[ownerNode].key, bodies: map[ident.Hash][]byte{}, served: map[block.Ref]int{}}
 	w.seed, w.network.HeaderVersion = w.nodes[hidingNode], []block.Version{block.V2, block.V3}[r.rand.IntN(2)]
 	accomplices := *w.network
 	if r.oneIn(2) {
@@ -163,6 +173,7 @@ func (r *theftRun) boot(n *node) {
 	at, common := &r.hosts[n.index], r.network
 	r.network, n.Paused = at.lists, false
 	n.start()
+	r.starts++
 	r.network, at.waits = common, stream.NewWaits(r.clock.Now, n.Ready)
 	if at.judges {
 		n.Validate = rejectBad
@@ -297,7 +308,7 @@ func (r *theftRun) steal() {
 		r.bodies[h.Hash], r.signed, r.forged, parent = body, append(r.signed, h), append(r.forged, h), h
 		for _, n := range []*node{r.nodes[accompliceNode], r.anyNode(), r.anyNode()} {
 			if n.env != nil && !n.Paused && n.sentry == nil {
-				n.push(h, body)
+				r.pushForged(n, h)
 			}
 		}
 		r.pass(200 * time.Millisecond)
@@ -369,6 +380,22 @@ func (r *theftRun) withdrawSeal() {
 		r.tell(n, &lists)
 	}
 	r.backUp()
+}
+
+// returnKey lists the sealed key again, has it go on, and leaves it a former one. One node misses all that.
+func (r *theftRun) returnKey() {
+	away := r.nodes[firstTrusted+r.rand.IntN(accompliceNode-firstTrusted)]
+	r.note("node %d is killed, and the key returns", away.index)
+	away.kill()
+	r.end, r.returned = nil, true
+	for i := range r.hosts {
+		r.hosts[i].sealed = false
+	}
+	r.announce(r.network, false)
+	r.pass(inReachFor)
+	r.wantProgress(r.nodes[ownerNode])
+	r.note("the key becomes a former one")
+	r.announce(r.network.With(network.Members{Producers: []ident.Key{r.nodes[steadyNode].key}}), false)
 }
 
 // outlastRetention lets every block expire, perhaps while one node is away.

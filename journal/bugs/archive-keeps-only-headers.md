@@ -22,9 +22,10 @@ It also went by the consumer's number, and so never fetched a late sibling below
 
 ## Other options
 
-Fetching at once would put the bodies on every node whose application has a consumer, however promptly it acknowledges. Weighed, not built.
+Fetching at once would put the bodies on every node whose application has a consumer, however promptly it acknowledges. So only a node does that on which a consumer keeps that key's blocks past the window, as on an archive.
+`TestAnArchiveFetchesABodyAsItPassesTheBlock` failed before: the body now comes within a second, where it took up to ten.
 
 ## Cost
 
 A consumer that acknowledges less often than every 5 s can have rejected bodies fetched, behind live traffic.
-A node that goes down within 10 s of passing a block, or before the fetch ends, and stays down past retention, still has only the header. That is a known issue (`TestAnArchiveThatStopsJustAfterPassingABlockGetsItsBody`): a quicker look would only shorten the time. It also lacks every block that came while it was down.
+A node that goes down within 10 s of passing a block, or before the fetch ends, and stays down past retention, still has only the header. That is a known issue (`TestAnArchiveThatStopsJustAfterPassingABlockGetsItsBody`): on an archive only the fetch itself is left, and no node can hold a body that has not arrived. To save the header only after the body would leave it with neither, and its readers with the same gap. It also lacks every block that came while it was down.

@@ -30,6 +30,21 @@ func TestAnArchiveThatIsDownWhileTheReplicasPruneServesPassedBlocks(t *testing.T
 	late.wantRejected(false, bad...)
 }
 
+func TestAnArchiveFetchesABodyAsItPassesTheBlock(t *testing.T) {
+	t.Parallel()
+	w, producer := rejectingWorld(t, 10)
+	for _, n := range w.nodes {
+		if err := n.Store.Consumers.Create("archive", nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.spread(producer.publish(100))
+	w.run(window + time.Minute)
+	bad := producer.publishBadRun(1, 20_000)
+	w.spread(append(bad, producer.publish(100))...)
+	w.until(time.Second, "each archive has the body", func() bool { return len(w.keepersOf(bad)) == len(w.nodes)-1 })
+}
+
 func TestAnArchiveThatStopsJustAfterPassingABlockGetsItsBody(t *testing.T) {
 	knownbug.Expect(t, "only the header")
 	w, producer := rejectingWorld(t, 10)

@@ -26,9 +26,17 @@ func (ws *Wants) proceed(w *Want) {
 	w.passing, w.body = true, []byte{}
 	ws.saver.queue = append(ws.saver.queue, w)
 	ws.saver.soon.Within(0) // so that the rest of a listing shares the sync
-	if w.asked {
+	if w.asked || ws.archives(w.Log) {
 		ws.NeedBody(w.Log, w.Header)
 	}
+}
+
+// archives reports whether a consumer keeps a producer's blocks past the window. It will not acknowledge a new one soon.
+func (ws *Wants) archives(l *log.Log) bool {
+	st := ws.node.Store
+	next := min(st.Consumed(l.Key), log.MaxSeq) + 1
+	held, found := st.RangeFrom(l.Key, next)
+	return found && slices.ContainsFunc(st.Headers(l.Key, max(next, held.First)), ws.logs.PastWindow)
 }
 
 // contested reports whether a block that is about to be passed has just turned up below successors that name another version.

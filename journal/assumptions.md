@@ -55,7 +55,10 @@ One [heeds only trusted nodes' offers](alternatives/open-keys-heed-only-trusted-
 | Sealed. A trusted accomplice offers a forged block. | 0 | 0 | 0 | 0 |
 | The same, and one honest trusted node hears late of the removal. | 0 | 0 | 0 | **8** |
 
-The first loses a confirmed block to stop a forged one, and losing nothing comes first. The second mends a loss that is loud and has a remedy, and lets one hostile trusted node pass a seal in silence whenever another lags. Neither was taken.
+The first loses a confirmed block to stop a forged one, and losing nothing comes first. The second mends a loss that is loud and has a remedy, and lets one hostile trusted node pass a seal in silence whenever another lags. It was [taken later](bugs/trusted-holders-return-after-the-seal.md), for the same reason.
+
+A third attempt refuses an untrusted offer only if [all trusted nodes but one deny the block](alternatives/trusted-nodes-deny-an-offer.patch). It stops the accomplice, and passes the first scene. But a confirmed block no longer spreads from its third holder once both trusted ones have lost their disks,
+and each offer has every node ask all trusted nodes. The holder could prove the block only with their receipts. It has none when the publish returns, so that would add a round trip and a sync to every publish.
 
 ## Starts
 

@@ -21,6 +21,7 @@ The claim is judged anew on every node, and after the reader has gone on, so a f
 
 **The format did not change.** The seventh release treats the claims `unrecorded` and `noVersion` alike, so `unknown` now has the second, and the first has the new meaning. A third value would be refused by that release.
 The price: an `unknown` position that the seventh release rewrote, and from which nothing was read yet, now counts as an old one.
+No rule can tell them apart. With the code of `977975b4`, the marks of `unknown` and of an old position are equal, and so are their bytes: that was run at the numbers 1, 60 and 5,000. So its reader is an A or a B again, and only it knows which.
 
 ## Telling the reader
 

@@ -77,4 +77,7 @@ They ran against the tests of shares in the store and the chain, and 30 schedule
 | `room-no-late-blocks` | `LateBlocksTakeNothingFromTheOnlyProducer` | What a partition confirmed after the removal is refused, and a joiner lacks a confirmed sibling. 188 runs of the model fail. |
 | `room-no-pool` | `LateBlocksThatLargerPoolsHaveConfirmedReachASmallNode` | Ten removed keys leave the only producer 1 block of its 53. 100 runs of the model fail. |
 
+A fifth attempt counts [the late blocks that most peers hold](alternatives/late-blocks-that-most-hold.patch) as confirmed, whatever their room. The fourth test passes. But unconfirmed ones then take 28% of a small node in place of an eighth,
+and keep out confirmed blocks from before the removal (`TestUnconfirmedLateBlocksKeepOutNoneFromBeforeTheRemoval`). To drop late blocks first when room is short was not built: the node may have given receipts for them.
+
 A key that is sealed adds no late blocks, so the third no longer applies to a stolen key. Trusted nodes were not tried for room: their disks are likely to be the largest, and a larger peer's share says nothing of this node's.

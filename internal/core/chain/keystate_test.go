@@ -293,13 +293,47 @@ func TestRetiredTooEarlyKeepsWhatTrustedNodesHold(t *testing.T) {
 
 func TestRetiredTooEarlyWithoutTrustedNodes(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "lacks the confirmed blocks")
-	w := newWorld(t, 5, 1)
-	history, joiner := w.history(1, 3, 100), w.nodes[4]
-	w.setNetwork(w.nodes, func(n *network.Network) { n.Producers, n.Retired = nil, []network.Retired{network.EndAt(history[0])} })
+	w := newWorld(t, 12, 1)
+	first, joiner, apart := w.history(1, 1, 100)[0], w.nodes[10], w.nodes[11]
+	w.isolate(apart.index)
+	later := w.nodes[0].publishMany(2, 100)
+	w.run(5 * time.Second)
+	w.setNetwork(w.nodes, retiringAt(first))
 	joiner.restart(memfs.New())
-	if w.run(30 * time.Second); !joiner.holds(history...) {
-		t.Error("the joiner lacks the confirmed blocks above the end")
+	if w.ready(joiner); !joiner.holds(later...) {
+		t.Error("the joiner is ready without the confirmed blocks above the end")
+	}
+	w.run(time.Minute)
+	w.isolate()
+	w.redial()
+	w.until(20*time.Second, "the node that was cut off has them", func() bool { return apart.holds(later...) })
+}
+
+func TestRetiredTooEarlyBesideAMinority(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "lacks the confirmed block")
+	w := newWorld(t, 9, 1)
+	end := w.history(1, 1, 100)[0]
+	w.isolate(0, 1, 2, 3)
+	later := w.nodes[0].publish(100)
+	w.setNetwork(w.nodes, retiringAt(end))
+	w.isolate()
+	w.redial()
+	if w.run(time.Minute); !w.nodes[8].holds(later) {
+		t.Error("the large side lacks the confirmed block")
+	}
+}
+
+func TestRetiredKeyIsNotExtendedByHalfOfTheContacts(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 9, 1)
+	end := w.history(1, 1, 100)[0]
+	w.setNetwork(w.nodes[4:], retiringAt(end))
+	forged := w.extend(end, 1, w.nodes[:4])[0]
+	w.setNetwork(w.nodes[:4], func(*network.Network) {})
+	w.nodes[8].restart(memfs.New())
+	if w.run(time.Minute); w.nodes[7].holds(forged) || w.nodes[8].holds(forged) {
+		t.Error("the block has spread")
 	}
 }
 

@@ -69,8 +69,8 @@ func (ag *Agreement) holdBeyond(key ident.Key, ends []network.Retired) bool {
 	if latest := ag.node.Store.Latest(key); len(ends) == 0 && latest != nil {
 		ends = []network.Retired{network.EndAt(latest)}
 	}
-	return slices.ContainsFunc(ag.held[key], func(held network.Retired) bool {
-		named := func(end network.Retired) bool { return end.Seq == held.Seq && end.Hash == held.Hash }
-		return len(ends) == 0 || held.Seq >= ends[0].Seq && !slices.ContainsFunc(ends, named)
+	return slices.ContainsFunc(ag.facts[key], func(f fact) bool {
+		named := func(end network.Retired) bool { return end.Seq == f.Seq && end.Hash == f.Hash }
+		return f.held && (len(ends) == 0 || f.Seq >= ends[0].Seq && !slices.ContainsFunc(ends, named))
 	})
 }

@@ -15,8 +15,9 @@ import (
 
 // tally is the facts that stand. They are counted key by key, so a change costs no work for the other keys.
 type tally struct {
-	facts map[ident.Key][]fact            // sorted
-	held  map[ident.Key][]network.Retired // the facts that are held, the highest first
+	facts map[ident.Key][]fact // sorted
+	// held has the ends that the node takes on the word of their holders, the highest first.
+	held map[ident.Key][]network.Retired
 	// sum adds up all facts, and listedSum those that shape the lists.
 	sum, listedSum uint64
 	// pending has the keys with a fact that the unheard nodes may yet decide.
@@ -87,12 +88,6 @@ func (t *tally) setFacts(key ident.Key, facts []fact) (changed []network.Retired
 	}
 	add(facts, old, 1)
 	add(old, facts, ^uint64(0))
-	delete(t.held, key)
-	for _, f := range facts {
-		if f.held {
-			t.held[key] = append(t.held[key], f.Retired)
-		}
-	}
 	if t.facts[key] = facts; len(facts) == 0 {
 		delete(t.facts, key)
 	}
@@ -242,6 +237,7 @@ func (ag *Agreement) countKey(key ident.Key, heard []*view) (relisted bool) {
 	}
 	slices.SortFunc(all, fact.compare)
 	delete(ag.pending, key)
+	delete(ag.held, key)
 	var standing []fact
 	for _, f := range slices.Compact(all) {
 		var said, shown int
@@ -252,8 +248,13 @@ func (ag *Agreement) countKey(key ident.Key, heard []*view) (relisted bool) {
 		}
 		vote := quorum.Tally{Yes: said, No: len(heard) - said, Silent: len(ag.views) - len(heard)}
 		won := vote.Won() || shown >= ag.node.Trust.Majority()
-		if won || vote.Pending() && slices.Contains(ag.facts[key], f) {
+		stands := won || vote.Pending() && slices.Contains(ag.facts[key], f)
+		if stands {
 			standing = append(standing, f)
+		}
+		// What two hold may be confirmed. Once the other trusted nodes have fetched it, most hold it.
+		if f.held && (stands || said >= log.Seconded && ag.node.Trust.SelfListed()) {
+			ag.held[key] = append(ag.held[key], f.Retired)
 		}
 		if !won && vote.Pending() {
 			ag.pending[key] = true

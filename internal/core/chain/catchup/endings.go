@@ -1,10 +1,12 @@
 package catchup
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/peers"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -41,9 +43,12 @@ type Endings struct {
 // closure is what is known of one such history.
 type closure struct {
 	// end is the highest number that a peer has offered while the key was open.
-	end    uint64
-	proof  proof
-	labels labelPoll
+	end uint64
+	// overrun is the highest number beyond its named end that most contacts have held in that time. overrunBy has what each holds.
+	overrun   uint64
+	overrunBy map[ident.Key]uint64
+	proof     proof
+	labels    labelPoll
 	// shown is the highest header that peers have shown while seals were awaited.
 	shown *block.Header
 	// beyond is a block above LastTaken, and unnamed a lower one. The log is in Endings.excluding while either is set.
@@ -97,16 +102,37 @@ func (es *Endings) expired(l *log.Log) bool {
 }
 
 // NoteClosed follows a key's departure. end is the highest number that the node awaits of it, or zero.
-func (es *Endings) NoteClosed(l *log.Log, end uint64) { es.closures.Of(l).end = end }
+func (es *Endings) NoteClosed(l *log.Log, end uint64) {
+	closed := es.closures.Of(l)
+	closed.end, closed.overrun, closed.overrunBy = end, 0, nil
+}
 
 // NoteHead takes a peer's head of a key that has a log.
 func (es *Endings) NoteHead(l *log.Log, r *peers.Row, h wire.Head) {
 	es.noteEviction(l, r, h)
+	es.noteOverrun(l, r, h)
 	es.SeekExcluded(r, h)
 	if es.node.Table.BehindSentries() && h.Base <= es.sentriesHoldFrom(l) {
 		closed := es.closures.Of(l)
 		closed.sentryBase, closed.sentryHeard = h.Base, es.node.Now()
 	}
+}
+
+// noteOverrun counts the peers that have retired an open key too, and hold blocks beyond its end. Trusted nodes, if any are listed, say that instead.
+func (es *Endings) noteOverrun(l *log.Log, r *peers.Row, h wire.Head) {
+	if l.Retired == nil || !h.Closed || es.Sealed(l) || h.Through < h.Base || h.Through <= es.LastTaken(l) || len(es.node.Trust.Listed()) > 0 {
+		return
+	}
+	witnesses, needed := es.node.Witnesses()
+	closed, kept := es.closures.Of(l), map[ident.Key]uint64{}
+	for _, w := range witnesses {
+		if kept[w.Key] = closed.overrunBy[w.Key]; w == r.Peer {
+			kept[w.Key] = h.Through
+		}
+	}
+	most, _ := quorum.Highest(slices.Collect(maps.Values(kept)), needed)
+	closed.overrun, closed.overrunBy = max(closed.overrun, most), kept
+	es.heads.CompareClosed()
 }
 
 // sentriesHoldFrom returns the lowest base that a sentry has lately shown, or else the node's own.
@@ -190,7 +216,7 @@ func (es *Endings) Ignores(l *log.Log, from *peer.Peer, h *block.Header) bool {
 }
 
 // LastTaken returns the highest number that the node takes of a producer that may not publish any more.
-// An end without a seal may have been read on a node that lagged, so it does not cut off what most trusted nodes hold.
+// An end without a seal may have been read on a node that lagged, so it does not cut off what enough others hold.
 func (es *Endings) LastTaken(l *log.Log) uint64 {
 	if l.Unlisted {
 		return l.Through
@@ -202,13 +228,16 @@ func (es *Endings) LastTaken(l *log.Log) uint64 {
 	if agreed := es.agreedEnds(l); len(agreed) > 0 {
 		last = max(last, agreed[0].Seq)
 	}
-	if l.Retired != nil || es.Sealed(l) {
+	switch {
+	case es.Sealed(l):
 		return last
+	case l.Retired != nil:
+		return max(last, es.closures.Of(l).overrun)
 	}
 	return max(last, es.closures.Of(l).end)
 }
 
-// agreedEnds returns the ends that most trusted nodes hold. Those of a key that a list has sealed may be a thief's.
+// agreedEnds returns the ends that enough trusted nodes hold. Those of a key that a list has sealed may be a thief's.
 func (es *Endings) agreedEnds(l *log.Log) []network.Retired {
 	if l.Sealed {
 		return nil

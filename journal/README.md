@@ -437,6 +437,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `seek-nothing-under-a-side-branch` | `d4289fea` | [marked-repeats-of-forked-blocks](bugs/marked-repeats-of-forked-blocks.md) |
 | `stand-in-receipts` | `102c31ef` | [full-contacts-strand-a-nat-producer](bugs/full-contacts-strand-a-nat-producer.md) |
 | `trusted-nodes-deny-an-offer` | the commit that adds it | [assumptions](assumptions.md) |
+| `no-note-for-pruned-numbers` | the commit that adds it | [pruned-end-is-called-missing](bugs/pruned-end-is-called-missing.md) |
 | `late-blocks-that-most-hold` | the commit that adds it | [sealed-keys](sealed-keys.md) |
 | `two-trusted-holders-pass-a-seal` | `a7caf1b6` | [assumptions](assumptions.md) |
 | `whole-anchors` | `d4289fea` | [lookalike-on-a-node-without-the-first](bugs/lookalike-on-a-node-without-the-first.md), [header-version-3](header-version-3.md) |

@@ -132,6 +132,42 @@ func TestSealAboveUnspreadBlocksGivesOneGap(t *testing.T) {
 	}
 }
 
+// excludedAfterPruning has a node prune a sealed history and restart. A peer then returns with the first blocks of it.
+func excludedAfterPruning(t *testing.T) []chain.Exclusion {
+	w := newWorld(t, 5, 1)
+	producer, n, away := w.nodes[0], w.nodes[3], w.nodes[4]
+	w.history(1, 5, 100)
+	away.kill()
+	side := w.confirm(producer.replace(producer.publishMany(5, 100)[3].Seq))
+	w.run(window)
+	end := producer.publish(100)
+	w.spread(end)
+	w.setNetwork(w.nodes[:4], sealingAt(end, side))
+	w.run(untilPruned)
+	away.restart(nil)
+	n.restart(nil)
+	w.run(30 * time.Second)
+	return n.Status().Excluded
+}
+
+func TestSealsEndThatANodeHasPrunedIsNotMissing(t *testing.T) {
+	t.Parallel()
+	for _, e := range excludedAfterPruning(t) {
+		if e.MissingEnd != nil {
+			t.Errorf("the end at %d is called missing", e.MissingEnd.Seq)
+		}
+	}
+}
+
+// The node holds the same if those blocks are confirmed siblings.
+func TestSealExcludesNoAncestorThatANodeHasPruned(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the node excludes")
+	for _, e := range excludedAfterPruning(t) {
+		t.Errorf("the node excludes %s", describe(e.Header))
+	}
+}
+
 func TestSealKeepsTheHeaderOfARejectedEnd(t *testing.T) {
 	t.Parallel()
 	w, producer := rejectingWorld(t, 6)

@@ -97,12 +97,13 @@ func (es *Endings) SeekExcluded(r *peers.Row, h wire.Head) {
 	}
 }
 
-// missingEnd returns a named end well above a number, if the node has seen neither its header nor its parent's.
+// missingEnd returns a named end well above a number, if the node has seen neither its header nor its parent's, and has not pruned its number.
 func (es *Endings) missingEnd(l *log.Log, seq uint64) *network.Retired {
 	p := es.proofOf(l)
 	for _, end := range l.Retired {
 		seen := len(p.links[end.Seq-1])+len(p.links[end.Seq-2]) > 0 || slices.ContainsFunc(es.node.Store.Between(l.Key, end.Seq-1, end.Seq), linkOf(end).leadsTo)
-		if end.Seq > seq+1 && !seen {
+		pruned := end.Seq < l.Base && !es.node.Store.Leases.Spared(l.Key, end.Seq)
+		if end.Seq > seq+1 && !seen && !pruned {
 			return &end
 		}
 	}

@@ -192,6 +192,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 ## Readers, positions and consumers
 
 - [One accepted gap hid every later damaged sibling below it](accepted-gap-hides-later-damage.md)
+- [A backup that overlapped a pruning undid acknowledgements](backup-with-a-hole-undoes-an-acknowledgement.md)
 - [A consumer's node left a confirmed sibling on an archive](consumer-leaves-a-sibling-on-an-archive.md)
 - [A reader got a gap for a damaged block that it had had](gap-for-a-damaged-block-that-was-read.md)
 - [An unconfirmed replacement hid the gap of a confirmed block](pending-replacement-hides-a-gap.md)

@@ -38,6 +38,10 @@ type Node interface {
 	Evidence(producer ident.Key) position.Evidence
 	// Knows reports whether the node lists a producer, or has a header of it.
 	Knows(producer ident.Key) bool
+	// Holds reports whether the node has any block of a producer.
+	Holds(producer ident.Key) bool
+	// Covered returns the number up to which a Proof covers the held blocks from first on.
+	Covered(p Proof, first uint64) uint64
 	// Now returns the time on the store's clock.
 	Now() time.Duration
 }
@@ -50,6 +54,8 @@ type Consumer struct {
 	fallbacks position.Marks
 	// taken is what the marks have proven in this run.
 	taken map[ident.Key]position.Taken
+	// proofs has the latest Proof of each producer.
+	proofs map[ident.Key]Proof
 	// traces has how far peers' headers have led down from the marks.
 	traces map[ident.Key]position.Traces
 	// created is zero if an earlier release made the consumer.
@@ -74,6 +80,10 @@ func (c *Consumer) Released(producer ident.Key, node Node) uint64 {
 	fallback, _ := evidence.Released(c.fallbacks[producer])
 	evidence.Taken = c.taken[producer]
 	through, taken := evidence.Released(c.marks[producer])
+	if proof := c.proofs[producer]; through < proof.Through {
+		evidence.Proven = node.Covered(proof, through+1)
+		through, taken = evidence.Released(c.marks[producer])
+	}
 	if c.Seq(producer) > 0 {
 		c.taken[producer] = taken
 	}
@@ -129,16 +139,20 @@ func (c *Consumer) fallbacksFor(to []position.Mark, node Node) (fallbacks []posi
 	return fallbacks
 }
 
-func (c *Consumer) move(to, fallbacks []position.Mark) {
+func (c *Consumer) move(to, fallbacks []position.Mark, proofs []Proof) {
 	for _, m := range to {
 		if !m.After(c.marks[m.Producer]) {
 			delete(c.taken, m.Producer)
 			delete(c.traces, m.Producer)
+			delete(c.proofs, m.Producer)
 		}
 		c.marks[m.Producer] = m
 		delete(c.fallbacks, m.Producer)
 	}
 	c.fallbacks.Advance(fallbacks...)
+	for _, p := range proofs {
+		c.proofs[p.Producer] = p
+	}
 }
 
 // Set is a node's consumers, by name.
@@ -147,6 +161,7 @@ type Set map[string]*Consumer
 func newConsumer() *Consumer {
 	return &Consumer{
 		marks: position.Marks{}, fallbacks: position.Marks{}, taken: map[ident.Key]position.Taken{}, traces: map[ident.Key]position.Traces{},
+		proofs: map[ident.Key]Proof{},
 	}
 }
 
@@ -224,6 +239,7 @@ func (all Set) Without(name string) (Set, error) {
 type Ack struct {
 	name          string
 	to, fallbacks []position.Mark
+	proofs        []Proof
 	// Back says that it moves the consumer back, from a mark that is astray.
 	Back bool
 }
@@ -251,12 +267,12 @@ func (all Set) Judge(name string, through []position.Mark, node Node) (Ack, erro
 			ack.to, ack.Back = append(ack.to, m), true
 		}
 	}
-	ack.fallbacks = c.fallbacksFor(ack.to, node)
+	ack.fallbacks, ack.proofs = c.fallbacksFor(ack.to, node), c.proofsFor(ack.to, node)
 	return ack, nil
 }
 
 // Apply moves a consumer.
-func (all Set) Apply(a Ack) { all[a.name].move(a.to, a.fallbacks) }
+func (all Set) Apply(a Ack) { all[a.name].move(a.to, a.fallbacks, a.proofs) }
 
 // After returns a set in which an acknowledgement has been applied, and leaves this one as it is.
 func (all Set) After(a Ack) Set {
@@ -267,6 +283,7 @@ func (all Set) After(a Ack) Set {
 	maps.Copy(all[a.name].traces, before.traces)
 	maps.Copy(all[a.name].marks, before.marks)
 	maps.Copy(all[a.name].fallbacks, before.fallbacks)
+	maps.Copy(all[a.name].proofs, before.proofs)
 	all.Apply(a)
 	return all
 }

@@ -43,6 +43,10 @@ func (n *node) Evidence(ident.Key) position.Evidence {
 
 func (*node) Now() time.Duration { return 0 }
 
+func (*node) Holds(ident.Key) bool { return true }
+
+func (*node) Covered(consumer.Proof, uint64) uint64 { return 0 }
+
 func (*node) Knows(producer ident.Key) bool { return producer == st.Alice }
 
 func (n *node) ack(through []position.Mark) consumer.Ack {

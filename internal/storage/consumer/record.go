@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ type Record struct {
 	Name string `json:"name"`
 	list
 	Fallbacks list                `json:"proven,omitzero"`
+	Proofs    []Proof             `json:"proofs,omitempty"`
 	Created   time.Duration       `json:"created_ns,omitempty"` // on the store's clock, in a snapshot
 	Format1   []position.Position `json:"acked,omitempty"`
 }
@@ -40,14 +42,15 @@ func (r *Record) marks() []position.Mark {
 
 // Record returns what is to be stored of an acknowledgement.
 func (a Ack) Record() Record {
-	return Record{Name: a.name, list: listOf(a.to), Fallbacks: listOf(a.fallbacks)}
+	return Record{Name: a.name, list: listOf(a.to), Fallbacks: listOf(a.fallbacks), Proofs: a.proofs}
 }
 
 // Records returns a snapshot.
 func (all Set) Records() (records []Record) {
 	for _, name := range all.Names() {
 		c := all[name]
-		r := Ack{name: name, to: c.marks.Sorted(), fallbacks: c.fallbacks.Sorted()}.Record()
+		proofs := slices.SortedFunc(maps.Values(c.proofs), func(a, b Proof) int { return a.Producer.Compare(b.Producer) })
+		r := Ack{name: name, to: c.marks.Sorted(), fallbacks: c.fallbacks.Sorted(), proofs: proofs}.Record()
 		r.Created = c.created
 		records = append(records, r)
 	}
@@ -69,6 +72,6 @@ func (all Set) Replay(records []Record, node Node) {
 	for _, r := range records {
 		c, to := all[r.Name], r.marks()
 		c.created = max(c.created, r.Created)
-		c.move(to, slices.Concat(r.Fallbacks.parse(), c.fallbacksFor(to, node)))
+		c.move(to, slices.Concat(r.Fallbacks.parse(), c.fallbacksFor(to, node)), r.Proofs)
 	}
 }

@@ -14,16 +14,21 @@ type Evidence struct {
 	Reach   uint64 // the highest number that the producer is known to have used
 	Taken   Taken  // what the reader's marks have proven before
 	Traces  Traces
+	// Proven is the number up to which headers that are gone have shown the held blocks to be taken. It ends only their doubt.
+	Proven uint64
 }
 
 // Taken says that a reader has every block up to a number that was saved by a serial. Pruning may remove the headers
 // that proved it. A stream that stays open then hands over nothing again, so its consumer must not wait for that.
 type Taken struct{ seq, serial uint64 }
 
+// Through returns that number.
+func (t Taken) Through() uint64 { return t.seq }
+
 // judge returns the verdicts on the held blocks up to a mark.
 func (e Evidence) judge(m Mark) []verdict {
 	t := m.tree()
-	near := []uint64{e.Taken.seq}
+	near := []uint64{e.Taken.seq, e.Proven}
 	if e.Taken.seq > 0 {
 		saved, _ := e.History.SavedSince(e.Taken.serial)
 		near = append(near, slices.DeleteFunc(saved, func(seq uint64) bool { return seq > e.Taken.seq })...)
@@ -84,7 +89,7 @@ func (e Evidence) Released(m Mark) (through uint64, taken Taken) {
 		if !b.taken {
 			taken.seq = min(taken.seq, b.Seq-1)
 		}
-		if b.owed() || b.hidden && astray && b.Seq > borneOut || b.doubtful && !b.taken {
+		if b.owed() || b.hidden && astray && b.Seq > borneOut || b.doubtful && !b.taken && b.Seq > e.Proven {
 			return b.Seq - 1, taken
 		}
 		through = b.Seq

@@ -14,9 +14,9 @@ const (
 	reserveUnit = 64 << 10
 	// reserveLeaves is the room that a growing reserve leaves to the data folder's small files.
 	reserveLeaves = 256 << 10
-	// What one producer takes in the heads, and in one consumer's positions, with both copies.
+	// What one producer takes in the heads, and in one consumer's positions and proofs, with both copies.
 	// A position of that size has room for all its other ends, unless their branches are long.
-	headBytes, markBytes = 1000, 700
+	headBytes, markBytes = 1000, 950
 )
 
 var zeros [reserveUnit]byte

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -101,4 +102,44 @@ func TestAPowerCutInACompactionThatDropsOnlyTheLastBlocksIsNoDamage(t *testing.T
 			}
 		}
 	}
+}
+
+// restoredWithAHole returns a backup that lacks the blocks 11 to 20, which were pruned while it was made. Its consumer had acknowledged all 30.
+func restoredWithAHole(t *testing.T) (*memfs.FS, []store.Item) {
+	chain, disk, backup := st.Chain(st.Alice, 30), memfs.New(), memfs.New()
+	s, copied := st.Open(t, disk), st.Open(t, backup)
+	st.Must(t, s.Consumers.Create("app", nil))
+	st.Save(t, s, 0, chain...)
+	st.Must(t, s.Prune(time.Minute))
+	st.Must(t, s.Consumers.Ack("app", st.Marks(chain[29])))
+	st.Must(t, copied.Consumers.Create("app", nil))
+	st.Save(t, copied, 0, slices.Concat(chain[:10], chain[20:])...)
+	st.Must(t, copied.Close())
+	copyFile(t, disk, backup, "consumers.log")
+	copyFile(t, disk, backup, "consumers.expected")
+	return backup, chain
+}
+
+func TestBackup_AHoleUndoesNoAcknowledgement(t *testing.T) {
+	backup, _ := restoredWithAHole(t)
+	for range 2 { // the second start finds the snapshot of the first
+		s := st.Open(t, backup)
+		st.Must(t, s.Consumers.Create("other", nil))
+		st.Must(t, s.Consumers.Delete("other"))
+		st.Must(t, s.Close())
+	}
+	s := st.Open(t, backup)
+	st.Must(t, s.Prune(st.Retention))
+	wantEqual(t, "the blocks that are kept", len(s.Between(st.Alice, 1, 10)), 0)
+}
+
+// The backup's clock is behind that of the acknowledgement.
+func TestBackup_AnAcknowledgementReleasesNoLaterBlock(t *testing.T) {
+	backup, chain := restoredWithAHole(t)
+	s, other := st.Open(t, backup), st.Extend(st.After(chain[13]), "other", 1)
+	st.Save(t, s, 0, other...)
+	st.Must(t, s.Close())
+	s = st.Open(t, backup)
+	st.Must(t, s.Prune(2*st.Retention))
+	wantHeld(t, s, other...)
 }

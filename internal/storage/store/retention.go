@@ -285,6 +285,17 @@ func (r *retention) Evidence(producer ident.Key) position.Evidence {
 
 func (r *retention) Now() time.Duration { return r.index.clock }
 
+func (r *retention) Holds(producer ident.Key) bool { return !r.index.of(producer).entries.empty() }
+
+func (r *retention) Covered(p consumer.Proof, first uint64) uint64 {
+	for e := range r.index.of(p.Producer).entries.visit(first, p.Through+1) {
+		if e.Saved >= p.At {
+			return e.Header.Seq - 1
+		}
+	}
+	return p.Through
+}
+
 func (r *retention) Knows(producer ident.Key) bool {
 	listed := r.index.listed
 	return r.index.of(producer).latest != nil || listed != nil && listed(producer)

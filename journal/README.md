@@ -165,6 +165,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [status](status.md) | making the status outside the public package, while `go doc` still shows its fields |
 | [lag](lag.md) | one signal for a node that is short of CPU |
 | [tcp](tcp.md) | a node without UDP: who picks the transport, rates that TCP hides, and what the others pay |
+| [tcp-delivery-rate](tcp-delivery-rate.md) | an uplink on TCP is found from what its connections deliver; two thirds of a link at 80 ms and 0.5% loss |
 | [simulated-tcp](simulated-tcp.md) | connections, queues and silent deaths in the simulator, and what they show on `dfdd41a6` |
 | [growing-wire](growing-wire.md) | how the wire grows without a new version |
 | [one-release-back](one-release-back.md) | refusing older peers, and what went with them |
@@ -364,6 +365,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `sponsors-anywhere` | `3cda936` | [floods](floods.md) |
 | `majority-of-witnesses` | `920cbc4` | [quorums](quorums.md) |
 | `tcp-members-last`, `tcp-pace-by-claim` | `0cb8b05a` | [tcp](tcp.md) |
+| `tcp-caution-by-sameness` | a draft of the commit that adds it | [tcp-delivery-rate](tcp-delivery-rate.md) |
 | `tcp-cut-on-a-jam` | `5e1d5293` | [tcp](tcp.md) |
 | `spare-waits-for-full-connections`, `waiting-for-room-cuts-the-rate` | `dec2631d` | [a producer on TCP](bugs/producer-on-tcp-overfills-its-uplink.md#a-second-look-did-not-find-the-regression) |
 | `tcp-series-variants` | the commit that adds it | [a producer on TCP](bugs/producer-on-tcp-overfills-its-uplink.md) |

@@ -1,4 +1,4 @@
-# A producer on TCP overfills its uplink
+# A producer on TCP overfilled its uplink
 
 **Found by** a tester (a model), on real nodes of `dfdd41a6`.
 
@@ -11,7 +11,17 @@ One copy of its blocks took 70% of 50 Mbit/s. It sent 1.7 to 4 copies, where 1.3
 The estimate of the uplink swings between the true rate and twice that. It rises whenever the delay is short and half of the rate was used, and a standing queue does not lower it.
 Some connections then lag while others carry spare stripes, and receivers pull what is still on its way. With `up_mbit` set, all 20 come within 3.6 s.
 
-## Attempts
+The delay was taken against `Peer.RTT`, which moves a 64th of the way to each sample. A push brings hundreds of samples a second, so a standing queue soon read as no delay. That was found last, and is why the attempts below failed.
+
+## Fix
+
+The estimate [follows the rate of delivery](../tcp-delivery-rate.md), and each connection keeps its own least round trip. The acceptance script publishes all 20 blocks, with 1.3 copies of each.
+
+## Cost
+
+A probe and its answer for each stripe that a node on TCP sends, which is 0.3% of the bytes each way. `dfdd41a6` answers them as before. A link that recovers from a fall is found after about 5 s of sending, where it took 2.
+
+## Earlier attempts
 
 Each is one run of the acceptance script, on a crowded machine, and builds on the first. `tcp-series-variants` in the alternatives has the code of the lettered ones, behind environment variables.
 
@@ -33,7 +43,7 @@ A, B and C together are the place to go on from.
 
 ## Test
 
-`TestAProducerOnTCPKeepsWithinItsUplink`, which is expected to fail. It runs in the simulator, whose TCP must first report a connection's room.
+`TestAProducerOnTCPKeepsWithinItsUplink`, which failed before, as did a case of `TestANodeOnTCPKeepsUpWithNoRatesConfigured`. `TestTCPUplink_FollowsTheLink` has a fall, a recovery and a longer route.
 
 ## It got worse at half of the link
 
@@ -59,4 +69,4 @@ So the slow runs come with and without the holding. With 5.6 MB, the product, no
 None was kept. S gains little, and lets one paused peer hold up the spare stripes that would replace its own.
 
 A trace shows why the rate stays at 1.4 times the link. Each probe crosses another connection, and their delays differ so much that one series' slope is between -1 and 1 on a link that is always full.
-A rule on one series cannot be both quick and right. The bytes that all connections have taken over a second or so would be a better measure. That was not built.
+A rule on one series cannot be both quick and right. The bytes that all connections have taken over a second or so would be a better measure.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
@@ -43,9 +42,7 @@ func TestANodeOnTCPKeepsUpWithNoRatesConfigured(t *testing.T) {
 		"a slow downlink":                        {false, 3, func(l *scenario.Link) { l.NoUDP, l.UpMbit, l.DownMbit = 1, 2, 7 }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if t.Parallel(); name == "a producer's uplink is below the guess" {
-				knownbug.Expect(t, "0 missed, p99")
-			}
+			t.Parallel()
 			o := withOneOddLink(t, c.produces, c.change)
 			if t.Log(o.Latency.P50, o.Latency.P99, o.Counters["moves_to_tcp"]); o.Missed > 0 || float64(o.Latency.P99) > c.within || o.Counters["moves_to_tcp"] != 2 {
 				t.Errorf("%d missed, p99 %v s, %d moves to TCP", o.Missed, o.Latency.P99, o.Counters["moves_to_tcp"])

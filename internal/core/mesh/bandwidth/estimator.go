@@ -79,7 +79,7 @@ type Estimator struct {
 	bursts      bursts
 	floodFilter floodFilter
 	echoes      echoes
-	series      series
+	deliveries  deliveries
 	carriers    carriers
 	// limitedUntil is when DownlinkLimits may next bring a train forward.
 	limitedUntil env.Time
@@ -147,6 +147,7 @@ func (e *Estimator) Forget() {
 	}
 	forget(&e.up, initialUp)
 	forget(&e.down, initialDown)
+	e.deliveries, e.echoes = deliveries{}, echoes{}
 	e.Tell()
 }
 

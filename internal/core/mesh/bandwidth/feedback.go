@@ -19,6 +19,7 @@ type flow struct {
 	gauge             // of what is sent to it
 	out, in    witness
 	depth      depth
+	marks      marks
 	downlink   float64 // as the peer last claimed it
 }
 
@@ -60,13 +61,16 @@ type turn struct {
 }
 
 // Left implements uplink.Feedback.
-func (e *Estimator) Left(t uplink.Turn) {
-	if t.To.TCP { // which paces itself, and whose gaps are datagrams that votes have overtaken
-		if t.Class != wire.Control && t.Bytes > smallDatagram && e.measuredByTCP() {
-			e.sentOverTCP(t)
-		}
-		return
+func (e *Estimator) Left(t uplink.Turn) wire.Message {
+	if !t.To.TCP {
+		e.sentOverUDP(t)
+	} else if t.Class != wire.Control && e.measuredByTCP() { // TCP paces itself, and its gaps are datagrams that votes have overtaken
+		return e.sentOverTCP(t)
 	}
+	return nil
+}
+
+func (e *Estimator) sentOverUDP(t uplink.Turn) {
 	if t.Class != wire.Control { // which may need no answer
 		e.floodFilter.sent(t.At)
 	}

@@ -1,6 +1,7 @@
 package bandwidth
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -12,117 +13,175 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// TCP hides loss, and a train would measure a connection's window. So a node with only TCP to go by finds its uplink from the delay of the
-// data that it sends. Small probes queue behind the data. If the later ones take longer, it has sent faster than the
-// connections deliver, and by how much. Medians keep a retransmission or one slow peer from deciding.
+// TCP hides loss, and a train would measure a connection's window. So a node with only TCP to go by finds its uplink as BBR does, from the
+// rate at which its data is delivered. A small probe, or mark, follows the data in each connection, and its answer acknowledges all before it.
+// While the marks wait in a queue, what all connections deliver together is what the link carries.
+//
+// Invariant: each new rate is a multiple of a delivery rate, so neither rises nor cuts add up on a full link.
 
 const (
-	// A series has seriesMarks probes, and is judged once seriesAnswers are back.
-	seriesMarks, seriesAnswers = 16, 14
-	// They are markBytes apart, and markGap at least.
-	markBytes, markGap = 16 << 10, 6 * time.Millisecond
-	// A series ends unjudged when the uplink idles for seriesIdle, or answers are still missing after seriesLife.
-	seriesIdle, seriesLife = 100 * time.Millisecond, 5 * time.Second
-	// A delay of over longDelay that grows by overSlope of the time shows a full link. The rate then goes to what was delivered.
-	longDelay, overSlope = 100 * time.Millisecond, 0.1
-	// Below shortDelay the rate rises. In between, a queue drains or a window opens, and the rate stays.
+	// The marks of one connection are markBytes apart, and markGap at least. The latest maxMarks are awaited.
+	markBytes, markGap, maxMarks = 16 << 10, 6 * time.Millisecond, 256
+	// A round is judged once it has roundMarks answers, and has lasted roundTime. It ends unjudged when the uplink idles for that long.
+	roundMarks, roundTime = 16, 100 * time.Millisecond
+	// Near the link's rate it lasts twice as long, and roundTrips at least, since answers come in bursts after each loss.
+	roundTrips = 5
+	// A delay of over longDelay shows a full link. The rate then goes to drainShare of what was delivered, and to half at the least.
+	longDelay, drainShare = 100 * time.Millisecond, 0.9
+	// Below shortDelay the rate rises. In between a window may be opening, so that counts as long only near the link's rate.
 	shortDelay = 50 * time.Millisecond
-	// One series changes the rate by a factor of firstStep at most, and of laterStep once it has been cut.
-	firstStep, laterStep = 2, 1.2
+	// A rise adds 1/caution of what was delivered. Each cut multiplies caution by cutCaution, up to mostCaution. Each prompt round that
+	// delivers keptUp of the rate divides it by riseCaution, down to 1. More caution overfills a link less often, and finds its recovery later.
+	cutCaution, riseCaution, mostCaution, keptUp = 4, 1.5, 100, 0.97
+	// latelyHalfLife is how fast what was delivered fades. Longer undoes more false cuts, and overfills a fallen link more often.
+	latelyHalfLife = 3 * time.Second
+	// baseLife is for how long a connection's least round trip is kept, at the least.
+	baseLife = 10 * time.Second
 	// tcpShare is what TCP's larger headers and its retransmissions leave of a configured rate.
 	tcpShare = 0.95
 )
 
+// marks counts the data of one connection, in bytes since its first.
+type marks struct {
+	sent, delivered int
+	latest          mark
+	awaited         []mark // oldest first
+	base            baseRTT
+}
+
 // mark is a probe that has left behind data.
 type mark struct {
-	to       *peer.Peer
-	id       uint16
-	at       env.Time
-	offset   int // the series' bytes before it
-	answered env.Time
+	id         uint16
+	at         env.Time
+	offset     int // the connection's bytes before it
+	backlogged bool
 }
 
-// series is the probes of one stretch of sending.
-type series struct {
-	marks    []mark
-	bytes    int
-	busyTill env.Time
-	answers  int
-	wasCut   bool // outlasts the series
+// baseRTT is the least time that a connection's marks have taken, in the last two spans of baseLife that had any. Peer.RTT takes in a
+// queue within a second of data, and Peer.LeastRTT never follows a longer route.
+type baseRTT struct {
+	earlier, latest time.Duration
+	until           env.Time
 }
 
-// sentOverTCP takes a turn of data, on a node that is measuredByTCP.
-func (e *Estimator) sentOverTCP(t uplink.Turn) {
-	s := &e.series
-	full := len(s.marks) == seriesMarks
-	if full && t.At-s.marks[0].at > seriesLife || !full && t.At > s.busyTill+seriesIdle {
-		*s, full = series{wasCut: s.wasCut}, false
+func (b *baseRTT) observe(now env.Time, sample time.Duration) time.Duration {
+	if now >= b.until {
+		b.earlier, b.latest, b.until = cmp.Or(b.latest, sample), sample, now+baseLife
 	}
-	if full {
-		return
-	}
-	s.bytes, s.busyTill = s.bytes+t.Bytes, t.At+uplink.Duration(t.Bytes, e.up.rate)
-	if n := len(s.marks); n > 0 && (s.bytes-s.marks[n-1].offset < markBytes || t.At-s.marks[n-1].at < markGap) {
-		return
+	b.latest = min(b.latest, sample)
+	return min(b.earlier, b.latest)
+}
+
+// deliveries is what the answers to marks have shown.
+type deliveries struct {
+	round    round
+	answered env.Time // when the latest answer came
+	// Nothing is delivered while TCP repairs what an overflow has lost, and then a burst. So a cut goes by an episode: the rounds
+	// that have cut the rate in a row, and the one before them. lately is all rounds, faded, to undo a cut that such a stall has caused.
+	episode, lately delivery
+	caution         float64 // over 1 while the rate is near the link's
+}
+
+// delivery is the sum of some rounds.
+type delivery struct{ bytes, seconds float64 }
+
+func (d delivery) rate() float64 { return d.bytes / d.seconds }
+
+// add returns the sum with another round, after which a share of the earlier ones is kept.
+func (d delivery) add(r delivery, kept float64) delivery {
+	return delivery{kept*d.bytes + r.bytes, kept*d.seconds + r.seconds}
+}
+
+// round is the answers of one stretch of sending.
+type round struct {
+	began   env.Time
+	bytes   int // delivered since then
+	answers int
+	prompt  int          // answers with a short delay
+	queued  []*peer.Peer // for each answer with a long one, if more data was waiting when its mark left
+}
+
+// mostlyQueued reports whether three in four answers were late. A queue delays them all, and a lossy path only those behind a loss.
+func (r *round) mostlyQueued() bool { return 4*len(r.queued) >= 3*r.answers }
+
+// sentOverTCP takes a turn of data, on a node that is measuredByTCP. It returns a mark if one is due.
+func (e *Estimator) sentOverTCP(t uplink.Turn) wire.Message {
+	c, now := &e.flows.Of(t.To).marks, e.env.Now()
+	if c.sent += t.Bytes; c.sent-c.latest.offset < markBytes || now-c.latest.at < markGap {
+		return nil
 	}
 	e.lastID++
-	s.marks = append(s.marks, mark{to: t.To, id: e.lastID, at: t.At, offset: s.bytes})
-	probe := uplink.Run{To: t.To, Class: wire.Live, Rank: math.MinInt64, Messages: []wire.Message{&wire.Probe{ID: e.lastID}}}
-	e.env.After(0, func() { e.uplink.Queue(probe) }) // the scheduler is amid a turn
+	c.latest = mark{id: e.lastID, at: now, offset: c.sent, backlogged: t.Backlogged}
+	c.awaited = env.AppendLatest(c.awaited, maxMarks, c.latest)
+	return &wire.Probe{ID: e.lastID}
 }
 
 func (e *Estimator) onMarkAnswered(from *peer.Peer, id uint16) {
-	s, now := &e.series, e.env.Now()
-	i := slices.IndexFunc(s.marks, func(m mark) bool { return m.to == from && m.id == id && m.answered == 0 })
+	f := e.flows.Find(from)
+	if f == nil {
+		return
+	}
+	c, d, now := &f.marks, &e.deliveries, e.env.Now()
+	i := slices.IndexFunc(c.awaited, func(m mark) bool { return m.id == id })
 	if i < 0 {
 		return
 	}
-	s.marks[i].answered = now
-	if s.answers++; s.answers < seriesAnswers || len(s.marks) < seriesMarks {
+	m := c.awaited[i]
+	bytes, base := m.offset-c.delivered, c.base.observe(now, now-m.at)
+	c.awaited, c.delivered = slices.Delete(c.awaited, 0, i+1), m.offset
+	idled := d.answered == 0 || m.at-d.answered > roundTime+uplink.Duration(bytes, e.up.rate)
+	if d.answered = now; idled {
+		d.round = round{began: now}
 		return
 	}
-	early, late := s.marks[:seriesMarks/2], s.marks[seriesMarks/2:]
-	a, b := early[len(early)/2], late[len(late)/2]
-	took := (b.at - a.at).Seconds()
-	delay := medianDelay(late, now)
-	sent, slope := float64(b.offset-a.offset)/took, (delay-medianDelay(early, now)).Seconds()/took
-	rate, step := e.up.rate, stepAfter(s.wasCut)
-	switch {
-	case delay > longDelay && slope > overSlope && e.widespread(s.marks):
-		rate, s.wasCut = max(min(sent, rate)/(1+slope), rate/step), true
-	case delay < shortDelay && sent >= fullShare*rate: // else the rate was not what held the data back
-		rate *= step
+	r := &d.round
+	r.bytes, r.answers = r.bytes+bytes, r.answers+1
+	// A lost segment holds up all behind it for up to a second round trip, which is no queue.
+	switch delay := now - m.at - base - 2*from.SchedDelay(); {
+	case delay < shortDelay+base/2:
+		r.prompt++
+	case m.backlogged && (delay > longDelay+base || d.caution > 1):
+		r.queued = append(r.queued, from)
+	}
+	lasts := roundTime
+	if d.caution > 1 || r.mostlyQueued() {
+		lasts = max(2*roundTime, roundTrips*base)
+	}
+	if r.answers >= roundMarks && now-r.began >= lasts {
+		e.judgeRound()
+	}
+}
+
+func (e *Estimator) judgeRound() {
+	d, now := &e.deliveries, e.env.Now()
+	r, rate, caution := d.round, e.up.rate, max(d.caution, 1)
+	took := (now - r.began).Seconds()
+	latest := delivery{float64(r.bytes), took}
+	d.lately = d.lately.add(latest, math.Exp2(-took/latelyHalfLife.Seconds()))
+	if r.mostlyQueued() && e.widespread(r.queued) {
+		d.episode = d.episode.add(latest, 1)
+		rate, d.caution = max(drainShare*d.episode.rate(), rate/2), min(cutCaution*caution, mostCaution)
+	} else {
+		delivered := min(latest.rate(), rate) // the rest is a burst
+		d.episode = delivery{delivered * took, took}
+		if 2*r.prompt > r.answers {
+			if delivered > keptUp*rate {
+				d.caution = caution / riseCaution
+			}
+			rate = max(rate, delivered*(1+1/caution), min(d.lately.rate(), laterStep*rate))
+		}
 	}
 	e.up.rate = min(max(rate, minRate), tcpShare*e.up.limit, maxUnverified)
 	e.up.tested = e.up.rate
-	*s = series{wasCut: s.wasCut}
+	d.round = round{began: now}
 }
 
-// widespread reports whether probes went to enough peers to speak for the link. One that fetches or streams alone may be the slow end.
-func (e *Estimator) widespread(marks []mark) bool {
-	peers := map[*peer.Peer]bool{}
-	for _, m := range marks {
-		peers[m.to] = true
+// widespread reports whether some peers are enough to speak for the link. One never is: it may be the slow end, and its connection
+// paces the data better than a rate could, which would leave it idle after each stall.
+func (e *Estimator) widespread(peers []*peer.Peer) bool {
+	distinct := map[*peer.Peer]bool{}
+	for _, p := range peers {
+		distinct[p] = true
 	}
-	return len(peers) >= min(len(e.table.Within(ident.Subtree{}))/2+1, leastWitnesses)
-}
-
-func stepAfter(cut bool) float64 {
-	if cut {
-		return laterStep
-	}
-	return firstStep
-}
-
-// medianDelay returns how much longer than a round trip some probes took. One that is still out counts as back now.
-func medianDelay(marks []mark, now env.Time) time.Duration {
-	delays := make([]time.Duration, len(marks))
-	for i, m := range marks {
-		if m.answered == 0 {
-			m.answered = now
-		}
-		delays[i] = m.answered - m.at - m.to.RTT
-	}
-	slices.Sort(delays)
-	return delays[len(delays)/2]
+	return len(distinct) >= min(max(len(e.table.Within(ident.Subtree{}))/2+1, 2), leastWitnesses)
 }

@@ -81,7 +81,7 @@ type limitedFlow struct {
 func (limitedFlow) Append(piggybacks []wire.Message, _ *peer.Peer, _ wire.Class, _ int) []wire.Message {
 	return piggybacks
 }
-func (limitedFlow) Left(uplink.Turn)                 {}
+func (limitedFlow) Left(uplink.Turn) wire.Message    { return nil }
 func (limitedFlow) Congestion() uplink.Congestion    { return uplink.Congestion{} }
 func (limitedFlow) ShortTurn(*peer.Peer) (int, bool) { return 0, false }
 func (l limitedFlow) FlowRate(to *peer.Peer) float64 {

@@ -12,10 +12,24 @@ import (
 )
 
 func TestTCPPortBehindAFirewallDelaysNoPublish(t *testing.T) {
+	publishBehindAFirewall(t, true)
+}
+
+func TestTCPPortBehindAFirewall_UnlistedReplicaCounts(t *testing.T) {
 	knownbug.Expect(t, "saved by all, and pending")
+	publishBehindAFirewall(t, false)
+}
+
+// publishBehindAFirewall needs the receipt of a node that has only TCP, and whose key the network may list.
+func publishBehindAFirewall(t *testing.T, listed bool) {
 	nodetest.Virtual(t, func(t *testing.T) {
 		net := autoNet(t, 4)
 		producer, office := net.Members[0], net.Members[3]
+		if !listed {
+			only := []larkcast.Key{keyOf(t, producer)}
+			net.Network.Producers, net.Network.Voters = only, only
+			net.Write()
+		}
 		office.Config.Transport, office.Config.Bootstrap = larkcast.TransportTCP, []string{net.Members[1].Config.Listen}
 		// No call gets through, and the core believes that the port is open.
 		producer.Config.NoTCPListener = true

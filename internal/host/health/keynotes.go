@@ -114,7 +114,7 @@ func (n Node) PublishNotes(s *publish.Status) (notes []Note) {
 			"and for 10 s the sentries have brought too few receipts.", need)})
 	case !hidden && s.Producer && peers < need:
 		notes = append(notes, Note{"few_peers", fmt.Sprintf("A block is confirmed once %d other nodes have saved it, and %d are in touch. "+
-			"If the network has no more, add the line `confirmations = %d` to the network file.", need, peers, peers)})
+			"Nodes without UDP need this one's TCP port. If the network has no more, add the line `confirmations = %d` to the network file.", need, peers, peers)})
 	}
 	if s.TrustedNeeded > 0 {
 		notes = append(notes, fewTrustedNote(s.TrustedNeeded, n.Core.Overlay.BehindSentries()))

@@ -42,3 +42,8 @@ func (ks *Keys) endorsedAt(b *pending, m *wire.Receipt) (wire.Place, bool) {
 	place, known := ks.knownPlace(m)
 	return place, known && ks.node.Suite.Verify([]suite.Signed{{Key: m.Replica, Message: m.Signed(ks.node.Network.Name, b.toSign), Sig: m.Sig}})[0]
 }
+
+func (ks *Keys) isEndorsed(b *pending, m *wire.Receipt) bool {
+	_, endorsed := ks.endorsedAt(b, m)
+	return endorsed
+}

@@ -784,8 +784,12 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [The uplink stayed at its first guess on TCP](tcp-uplink-stays-at-first-guess.md)
 - [Two sentries choked a validator on TCP](two-sentries-choke-a-validator-on-tcp.md)
 - [Catch-up piled up before a TCP connection](catch-up-piles-up-before-a-connection.md)
-- [A producer on TCP overfills its uplink](producer-on-tcp-overfills-its-uplink.md) (open)
-- [A firewalled TCP port keeps a publish pending](firewalled-tcp-port.md) (open)
+- [A producer on TCP overfilled its uplink](producer-on-tcp-overfills-its-uplink.md)
+- [A firewalled TCP port kept a publish pending](firewalled-tcp-port.md) (open for unlisted replicas)
+- [A site with most of the nodes and the bootstrap nodes tried no TCP](site-with-the-bootstrap-nodes-tries-no-tcp.md)
+- [Two nodes took each other's TCP connection](two-ends-take-each-others-connection.md)
+- [Peers without UDP put off a node's return to it](peers-without-udp-put-off-the-return.md)
+- [A downlink on TCP was overrated many times](tcp-downlink-overrated.md)
 - [A node on TCP got no block on a path of 1,400 bytes](tcp-on-a-narrow-path.md)
 - [Requests were refused when their origin had used up its handshakes](topics-use-up-the-handshakes.md)
 - [One key on two nodes behind different sentries gave no note](twin-behind-sentries.md)

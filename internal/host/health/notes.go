@@ -206,6 +206,8 @@ func peerNotes(s *overlay.Status, name string) (notes []Note) {
 		"forwarded and that the firewall lets UDP through.", s.Unreached)
 	note(s.Transport == wire.TCP && !s.Forced, "no_udp", "UDP is blocked, or too slow for the blocks, so the node works over TCP. It relays nothing, and blocks take "+
 		"a little longer. It goes back by itself once UDP works.")
+	note(s.Transport != wire.TCP && s.Parted > 0, "no_udp", "UDP is blocked between this node and %d of its peers, so it talks to those over TCP. "+
+		"It goes back by itself once UDP works.", s.Parted)
 	note(s.Reach == overlay.ReachNAT && s.Transport != wire.TCP, "nat", "The node is behind NAT or a firewall. It works, and has punched a hole to %d "+
 		"neighbours. To relay more, forward its UDP port.", s.Punched)
 	return notes

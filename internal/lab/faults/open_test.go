@@ -39,14 +39,14 @@ var closeCalls = []string{
 	"3094f",
 	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.
 	"61000320f",
-	// A node loses UDP in a partition, with a few peers among many silent ones. It finds none of them by TCP for 10 s.
-	"3013fu",
 }
 
 // chanceFailures are like closeCalls, and may break only these rules. Each cause has a test that shows it whatever the timing.
 var chanceFailures = map[string][]check.Rule{
 	// All nodes have lost UDP, and the last relay has just gone over to TCP. The producer sends each node a copy.
 	"9754u": {check.RelayMean},
+	// The connection between two nodes dies twice in 4 s, and a burst of loss takes the next five SYNs. They are apart for 9 s.
+	"231k": {check.Late, check.ReadyBehind},
 	// Lost blocks are signed again beyond a partition. When it heals, the first is saved a moment before the others, and looks like a fork.
 }
 
@@ -71,7 +71,7 @@ func unexpected(t *testing.T, s schedule, violations []check.Violation) []check.
 		return violations
 	}
 	others := slices.DeleteFunc(slices.Clone(violations), func(v check.Violation) bool {
-		return v.Rule.Kind() == kind && (rules == nil || slices.Contains(rules, v.Rule))
+		return rules == nil && v.Rule.Kind() == kind || slices.Contains(rules, v.Rule)
 	})
 	if len(others) < len(violations) {
 		fmt.Printf("OPEN %s fails as %q, which is known\n", s.short(), kind)

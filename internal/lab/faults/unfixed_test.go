@@ -63,7 +63,6 @@ var openCauses = []struct {
 	{"forgotten-hints", "191500041s 502000064vrlstxu", []check.Rule{check.ProducerBound, check.RelayMean}},
 	{"only-relay", "501100315f 1061vrlu 502000238vrlstxu", mean},
 	{"relays-on-tcp", "401000042vrlstxu 401000077vrlstxu 502000018vrlstxu 82u 2013tu 9754u", mean},
-	{"called-by-tcp", "502000013vrlstxu", mean},
 	{"checker", "501003915 191400022h", slow},
 }
 

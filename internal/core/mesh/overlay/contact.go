@@ -55,6 +55,8 @@ type contact struct {
 	session.Session
 
 	indexedAt netip.AddrPort // its key in roster.byAddr
+	listensAt netip.AddrPort // where it was last dialed or has said to dial it, which outlasts a call by TCP; or zero
+	saysOpen  bool           // it claims to be dialable, which a caller by TCP is not believed to be
 	observed  netip.AddrPort // where it sees this node
 	// seesOwnAddress says that observed has the IP address of the node's socket, so nothing between them translates it.
 	seesOwnAddress bool

@@ -70,6 +70,7 @@ type dialer struct {
 	// rounds dials them, at even steps of the tick that began at roundsFrom.
 	rounds     *env.Timer
 	roundsFrom env.Time
+	seekAt     env.Time // when the next of them may be called by TCP
 	// remembered is the addresses of the last run.
 	remembered []netip.AddrPort
 	// foundAt is the node that has last shaken hands at each of those. Its session may be at another of its addresses.

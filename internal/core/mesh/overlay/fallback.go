@@ -25,6 +25,8 @@ const (
 	// A node that some peers still answer by UDP takes the fault for its own after outvotedFor. By then the others
 	// would have found that it is theirs.
 	outvotedFor = 5 * time.Second
+	// Peers that have lost their own UDP say so within partedFor. If they do not, the fault lies between them and this node.
+	partedFor = 2 * outvotedFor
 	// returnHellos is how many Hellos ask whether UDP is back.
 	returnHellos = 2
 )
@@ -38,18 +40,30 @@ type fallback struct {
 	byTCP, byUDP  int
 	aloneSince    env.Time // or env.Never
 	outvotedSince env.Time // since when most peers that have UDP answer only by TCP, or env.Never
-	partedSince   env.Time // since when half of the dialable peers are silent or lately lost, or env.Never
-	leftAt        env.Time // when the node last moved to TCP
-	udpFailed     bool     // a try of UDP has been in vain
-	trying        int      // the tries that are under way
-	pause         time.Duration
-	tryAt         env.Time
-	// sought has the addresses that seekParted is dialing.
-	sought []netip.AddrPort
+	// parted counts the contacts on TCP that say that UDP reaches them. There have been some since partedSince, which is otherwise env.Never.
+	parted      int
+	partedSince env.Time
+	leftAt      env.Time // when the node last moved to TCP
+	udpFailed   bool     // a try of UDP has been in vain
+	trying      int      // the tries that are under way
+	pause       time.Duration
+	tryAt       env.Time
 }
 
 // calledByTCP reports whether the session is on a connection that this node has made.
 func (c *contact) calledByTCP() bool { return c.TCP && !wire.IsTCPCaller(c.Addr) }
+
+// openCaller reports whether a contact of the table has called by TCP, and says that it can be dialed at an address that is known.
+func (c *contact) openCaller() bool {
+	return c.chosen && wire.IsTCPCaller(c.Addr) && c.saysOpen && c.listensAt.IsValid()
+}
+
+// noteListening takes a contact's claims, before those of a caller are disbelieved. A caller cannot name another host.
+func (c *contact) noteListening(told wire.Claims) {
+	if c.saysOpen = told.Flags.Has(wire.Reachable | wire.Undecided); told.Addr.Addr() == wire.Plain(c.Addr).Addr() {
+		c.listensAt = told.Addr
+	}
+}
 
 // Transport returns what carries most of the sessions that this node has opened: wire.UDP or wire.TCP.
 func (o *Overlay) Transport() wire.Transport {
@@ -69,12 +83,23 @@ func (o *Overlay) chooseTransports(addr netip.AddrPort, silent time.Duration) se
 	f, c := &o.fallback, o.roster.byAddr[addr]
 	atOnce := f.byTCP > f.byUDP || o.env.Now()-aloneGrace >= f.aloneSince || c != nil && c.TCP
 	needed := f.byTCP > 0 || o.reach.onTCP || f.aloneSince != env.Never || o.dialer.isBootstrap(addr) || o.isTrustedAt(addr) ||
-		slices.Contains(f.sought, addr)
-	return session.Transports{UDP: true, TCP: atOnce || needed && silent >= udpGrace}
+		slices.Contains(o.transport.sought, addr)
+	return session.Transports{UDP: true, TCP: (atOnce || needed && silent >= udpGrace) && !o.hasCallerWithoutUDP(addr)}
+}
+
+// hasCallerWithoutUDP reports whether the node that listens at an address has called by TCP, answers, and claims no reach. A call by
+// TCP would only take the session from it: see callBack.
+func (o *Overlay) hasCallerWithoutUDP(addr netip.AddrPort) bool {
+	return slices.ContainsFunc(o.roster.items, func(c *contact) bool {
+		return c.listensAt == addr && wire.IsTCPCaller(c.Addr) && !c.saysOpen && !c.Suspect()
+	})
 }
 
 // noteTransport follows a handshake. The first that only TCP has answered speeds up the dials that come of it.
 func (o *Overlay) noteTransport(c *contact) {
+	if !wire.IsTCPCaller(c.Addr) {
+		c.listensAt = c.dialAddr()
+	}
 	if f := &o.fallback; c.calledByTCP() && f.byTCP == 0 {
 		f.byTCP, f.tryAt = 1, o.env.Now()+f.pause
 	}
@@ -82,12 +107,15 @@ func (o *Overlay) noteTransport(c *contact) {
 
 // reviseTransport runs in each tick.
 func (o *Overlay) reviseTransport() {
+	if o.transport.allowed == wire.TCP {
+		o.callBack()
+	}
 	if o.transport.allowed != wire.Auto {
 		return
 	}
 	f, now := &o.fallback, o.env.Now()
 	f.byTCP, f.byUDP = 0, 0
-	open := 0 // of byTCP, those that say that UDP reaches them
+	var open, openCallers int // of byTCP and of the callers, those that say that UDP reaches them
 	for _, c := range o.roster.items {
 		switch {
 		case c.Suspect():
@@ -95,27 +123,30 @@ func (o *Overlay) reviseTransport() {
 			if f.byTCP++; c.dialable() {
 				open++
 			}
+		case c.openCaller():
+			openCallers++
 		case !c.TCP && (!o.reach.onTCP || c.Heard > f.leftAt):
 			f.byUDP++
 		}
 	}
-	if f.aloneSince = min(f.aloneSince, now); !o.dialer.deserted() {
-		f.aloneSince = env.Never
-	}
+	f.parted = open + openCallers
+	f.aloneSince = heldSince(f.aloneSince, now, o.dialer.deserted())
+	f.outvotedSince = heldSince(f.outvotedSince, now, open > f.byUDP)
+	f.partedSince = heldSince(f.partedSince, now, f.parted > 0)
 	o.revisePreference()
-	suspect := func(c *contact) bool { return c.Suspect() }
 	switch {
 	case f.byTCP > 0:
-		o.redial(redials, o.transport.sessions.Dial, suspect)
+		o.redial(redials, o.transport.sessions.Dial, (*contact).Suspect)
 		o.tryUDP()
 	case f.aloneSince != env.Never || o.reach.onTCP && f.byUDP == 0:
-		o.redial(hopefulRedials, o.transport.sessions.Dial, suspect)
+		o.redial(hopefulRedials, o.transport.sessions.Dial, (*contact).Suspect)
 	default:
+		// A site that loses UDP still hears itself, so none of its nodes is deserted.
+		o.redial(hopefulRedials, o.transport.seek, (*contact).silent)
 		f.udpFailed, f.pause = false, 0
 	}
-	o.seekParted()
-	if f.outvotedSince = min(f.outvotedSince, now); open <= f.byUDP {
-		f.outvotedSince = env.Never
+	if o.reach.onTCP || f.parted > f.byUDP {
+		o.callBack()
 	}
 	lacksUDP := f.byUDP == 0 && f.byTCP > 0 || now-outvotedFor >= f.outvotedSince || o.reach.onTCP && open > f.byUDP
 	onTCP := f.udpFailed && lacksUDP || o.starvation.prefer && f.byTCP > 0
@@ -127,42 +158,25 @@ func (o *Overlay) reviseTransport() {
 	}
 }
 
-// seekParted tries TCP with a few of the silent and lost peers, while those are half of all that could be dialed.
-// A site that loses UDP still hears itself, so none of its nodes is deserted.
-func (o *Overlay) seekParted() {
-	f, now := &o.fallback, o.env.Now()
-	lost, silent, answering := o.dialer.lostLately(), 0, 0
-	for _, c := range o.roster.items {
-		if c.dialable() && c.Suspect() {
-			silent++
-		} else if c.dialable() {
-			answering++
-		}
+// heldSince returns since when a condition has held without a break, or env.Never.
+func heldSince(since, now env.Time, holds bool) env.Time {
+	if holds {
+		return min(since, now)
 	}
-	if f.partedSince = min(f.partedSince, now); silent+len(lost) < max(1, answering) {
-		f.partedSince = env.Never
+	return env.Never
+}
+
+// partedPeers counts the contacts that UDP has not reached for some time, though it reaches them from elsewhere.
+func (o *Overlay) partedPeers() int {
+	if o.env.Now()-partedFor < o.fallback.partedSince {
+		return 0
 	}
-	if now-aloneGrace < f.partedSince || o.transport.behindSentries {
-		return
-	}
-	dial := func(addr netip.AddrPort, attempts int, done func(*session.Session, error)) bool {
-		f.sought = append(f.sought, addr)
-		forget := func() {
-			f.sought = slices.DeleteFunc(f.sought, func(other netip.AddrPort) bool { return other == addr })
-		}
-		began := o.transport.sessions.Dial(addr, attempts, func(s *session.Session, err error) { forget(); done(s, err) })
-		if !began {
-			forget()
-		}
-		return began
-	}
-	if f.byTCP == 0 && f.aloneSince == env.Never { // or reviseTransport has called them
-		o.redial(hopefulRedials, dial, (*contact).Suspect)
-	}
-	if len(lost) > 0 {
-		p := lost[o.env.Rand.IntN(len(lost))]
-		dial(p.addr, session.Attempts, func(s *session.Session, err error) { o.dialer.onLostDialed(p, s, err) })
-	}
+	return o.fallback.parted
+}
+
+// callBack dials the callers that say that UDP reaches them. A caller is handed no work, so of two ends the one without UDP must make the call.
+func (o *Overlay) callBack() {
+	o.redial(redials, o.transport.sessions.Dial, (*contact).openCaller)
 }
 
 // redial calls some contacts again. Their sessions go on by whichever transport answers.
@@ -170,49 +184,64 @@ func (o *Overlay) redial(most int, dial func(netip.AddrPort, int, func(*session.
 	now := o.env.Now()
 	for range most {
 		c := o.roster.randomContact(func(c *contact) bool {
-			return due(c) && now >= c.redialAt && (c.dialable() || o.dialer.isBootstrap(c.Addr))
+			return due(c) && now >= c.redialAt && (c.dialable() || c.openCaller() || o.dialer.isBootstrap(c.Addr))
 		})
 		if c == nil {
 			return
 		}
 		c.redialAt = now + returnBackoff.Last
-		addr := c.dialAddr()
+		addr, wasSuspect := c.dialAddr(), c.Suspect()
 		if o.transport.behindSentries {
 			addr = c.Addr
+		} else if c.openCaller() {
+			addr = c.listensAt
 		}
-		dial(addr, session.Attempts, func(*session.Session, error) {})
+		dial(addr, session.Attempts, func(_ *session.Session, err error) {
+			if err == nil && wasSuspect { // it may soon fall silent again. Two that call each other back must not hurry.
+				c.redialAt = o.env.Now() + c.patience()
+			}
+		})
 	}
 }
 
-// tryUDP shakes hands over UDP with one peer that is on TCP, if that is due. If it answers, all others are tried.
-// The peers take turns, so that one which has no UDP itself does not use up the tries.
+// tryUDP shakes hands over UDP with two of the peers that it has called by TCP, if that is due: one that says that UDP reaches it, and one
+// that does not. So peers without UDP do not put off the return. If either answers, all others are tried.
 func (o *Overlay) tryUDP() {
 	f := &o.fallback
 	if f.trying > 0 || o.starvation.prefer || o.env.Now() < f.tryAt {
 		return
 	}
+	pause := returnBackoff.Next(f.pause)
+	for _, dialable := range []bool{true, false} {
+		c := o.nextToTry(dialable)
+		if c == nil {
+			continue
+		}
+		c.udpTriedAt = o.env.Now()
+		o.moveToUDP(c, func(moved bool) {
+			f.udpFailed, f.pause = f.udpFailed || !moved, pause
+			if f.tryAt = o.env.Now() + pause; !moved {
+				return
+			}
+			for _, other := range o.roster.items {
+				if other.calledByTCP() {
+					o.moveToUDP(other, func(bool) {})
+				}
+			}
+		})
+	}
+}
+
+// nextToTry returns the peer of one of those kinds whose turn it is, or nil.
+func (o *Overlay) nextToTry(dialable bool) *contact {
+	ofKind := func(c *contact) bool { return c.calledByTCP() && !c.Suspect() && c.dialable() == dialable }
 	oldest := env.Never
 	for _, c := range o.roster.items {
-		if c.calledByTCP() && !c.Suspect() {
+		if ofKind(c) {
 			oldest = min(oldest, c.udpTriedAt)
 		}
 	}
-	c := o.roster.randomContact(func(c *contact) bool { return c.calledByTCP() && !c.Suspect() && c.udpTriedAt == oldest })
-	if c == nil {
-		return
-	}
-	c.udpTriedAt = o.env.Now()
-	o.moveToUDP(c, func(moved bool) {
-		f.udpFailed, f.pause = f.udpFailed || !moved, returnBackoff.Next(f.pause)
-		if f.tryAt = o.env.Now() + f.pause; !moved {
-			return
-		}
-		for _, other := range o.roster.items {
-			if other.calledByTCP() {
-				o.moveToUDP(other, func(bool) {})
-			}
-		}
-	})
+	return o.roster.randomContact(func(c *contact) bool { return ofKind(c) && c.udpTriedAt == oldest })
 }
 
 func (o *Overlay) moveToUDP(c *contact, done func(moved bool)) {

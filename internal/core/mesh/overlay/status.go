@@ -18,6 +18,7 @@ type Status struct {
 	Transport wire.Transport
 	Forced    bool
 	OverTCP   int
+	Parted    int // see partedPeers
 	Sessions  int
 	Contacts  int
 	Neighbors int
@@ -64,7 +65,7 @@ func (o *Overlay) Status() Status {
 	if !o.Reachable() || e.advertised != e.told() {
 		s.Unreached = e.told()
 	}
-	s.Transport, s.Forced = o.Transport(), o.transport.allowed == wire.TCP
+	s.Transport, s.Forced, s.Parted = o.Transport(), o.transport.allowed == wire.TCP, o.partedPeers()
 	for _, c := range o.roster.items {
 		if c.TCP {
 			s.OverTCP++

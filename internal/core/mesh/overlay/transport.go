@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
@@ -28,6 +30,20 @@ type transport struct {
 	allowed        wire.Transport
 	dials          env.Bucket // to addresses that peers have named
 	upkeep         env.Bucket // dials of the crawl, and to lost peers
+	// sought has the addresses that seek is dialing.
+	sought []netip.AddrPort
+}
+
+// seek is Dial for an address that may be silent only to UDP. See chooseTransports.
+func (t *transport) seek(addr netip.AddrPort, attempts int, done func(*session.Session, error)) bool {
+	began := t.sessions.Dial(addr, attempts, func(s *session.Session, err error) {
+		t.sought = slices.DeleteFunc(t.sought, func(other netip.AddrPort) bool { return other == addr })
+		done(s, err)
+	})
+	if began {
+		t.sought = append(t.sought, addr)
+	}
+	return began
 }
 
 func (t *transport) send(to *contact, m wire.Message) { t.uplink.Send(&to.Peer, wire.Control, m) }

@@ -13,5 +13,7 @@ At 20.5 s a block whose producer had died in mid-push was 7.9 s old, and the wai
 **Cost.** None. Behind a queue that stays full, answers stay slow.
 
 **What remains.** A node cannot tell paused peers from a queue. If such a block turns 8 s old within 10 s of their pause, the node is still unready until that wait has expired. That is listed under `briefly-unready`.
+`603002153` fits it: three peers were paused until 2.6 s before, and the node was unready 44 ms after it heard of blocks from beyond a partition.
+Counting a block only from when it was heard of would leave a node behind a real queue ready for too long. **Left to try:** the peer knows how long a Digest waited in its socket, and can say so in a new field of its Heads.
 
 **Test.** `TestDelayIsNotRenewedByPromptAnswers`.

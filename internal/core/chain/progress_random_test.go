@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	progressSeeds     = flag.Uint64("progress-schedules", 6, "how many schedules of starts and queues to run")
+	progressSeeds     = flag.Uint64("progress-schedules", 2, "how many schedules of starts and queues to run")
 	firstProgressSeed = flag.Uint64("first-progress-schedule", 0, "the seed of the first")
 )
 

@@ -443,6 +443,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `late-blocks-that-most-hold` | the commit that adds it | [sealed-keys](sealed-keys.md) |
 | `two-trusted-holders-pass-a-seal` | `a7caf1b6` | [assumptions](assumptions.md) |
 | `whole-anchors` | `d4289fea` | [lookalike-on-a-node-without-the-first](bugs/lookalike-on-a-node-without-the-first.md), [header-version-3](header-version-3.md) |
+| `window-without-silent-peers` | the commit that adds it | [only-peer-holds-a-producer-back](bugs/only-peer-holds-a-producer-back.md) |
 | `wide-catch-up-switches` | `17b43ac6` | [wide-catch-up](wide-catch-up.md) |
 
 The folders are benchmarks that run on the present code, and each file's head gives its command.

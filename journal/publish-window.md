@@ -121,5 +121,5 @@ the rate of the only peers that answered. That rule now applies only while the n
 - Small blocks miss the aim of 70%: simulated, those of 100 KB fill 61% of a link, and those of 300 KB 69%.
 - The majority sets the pace. On 60 nodes of the reference network, offered 200 Mbit/s, a quarter of the arrivals took over 8 s: the slow links cannot carry what the others do.
 - Nodes of `92772d5` report no delay, so there is no backpressure until most nodes are upgraded.
-- Each producer may always have one block in the queue. With very many producers that is no limit.
+- Each producer may always have one block in the queue. With very many producers that is no limit, so they now [keep to shares](bugs/many-producers-jam-the-network.md).
 - Blocks that arrive one after another show no queue, however slow the network is.

@@ -185,6 +185,8 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [The validators of one site outvoted a confirmed block](validators-outvote-confirmed.md)
 - [Confirmed versions beyond 48 were left out](versions-beyond-48-are-omitted.md)
 - [A burst of large blocks was accepted, and took half a minute](burst-of-large-blocks.md)
+- [Several producers of large blocks had them accepted 40 s ahead of the network (partly open)](many-producers-jam-the-network.md)
+- [A producer's only peer holds it back (open)](only-peer-holds-a-producer-back.md)
 - [A producer with 775,000 blocks took 40 s to start](producer-starts-slowly.md)
 - [A key's first publish after a failover waited for all its earlier blocks](first-publish-after-a-failover.md)
 - [Retries of a streamed block on a full disk were each pushed, and five other schedules (open)](hints-on-a-full-disk.md)

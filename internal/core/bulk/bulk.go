@@ -136,6 +136,7 @@ func New(c Config) *Mover {
 		Env: c.Env, Self: c.Self, Suite: c.Suite, Table: c.Table, NeighbourLag: c.NeighbourLag, Uplink: c.Uplink,
 		Ledger: b, Behind: b.fetcher.Behind, CatchingUp: b.fetcher.CatchingUp,
 		Unfinished: func() time.Duration { return b.Window.Queued(b.fetcher.Unfinished()) },
+		Queues:     func(delay time.Duration) { b.Window.Queues(delay) },
 		Parity:     b.parity, Pool: c.Pool, Hints: b.hints, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
 	})
 	b.fetcher.Push = b.strategy

@@ -89,6 +89,8 @@ type Parts struct {
 	CatchingUp func() bool
 	// Unfinished returns how long blocks queue for this node's processors and disk. It may be nil.
 	Unfinished func() time.Duration
+	// Queues is told how long blocks queue on their way here, while any is arriving. It may be nil.
+	Queues func(time.Duration)
 	// Parity codes and signs some stripes of one of this node's blocks whose parity is signed apart. done gets nil if the signer
 	// refuses, and is never called if that hangs.
 	Parity func(h *block.Header, coded *shred.Coded, first, end int, done func(*shred.Parity))

@@ -52,4 +52,7 @@ func (s *strategy) reviewQueue() {
 			filled += max(uplink.Duration(came*f.layout.ShredSize, down), f.plan().time*time.Duration(came)/time.Duration(f.wanted.Data))
 		}
 	}
+	if s.Queues != nil {
+		s.Queues(s.queue.delay)
+	}
 }

@@ -6,11 +6,12 @@
 //
 // The node also polls for how long blocks queue on their way to others. That tells other producers' queues from distance, and
 // stands in for receipts where those are far apart: what was pushed within that delay is taken to be in the queue still.
+// Where that is seconds, each producer also keeps to a share of what the network carries (jam.go).
 //
 // Where that has found the processors full, it also pauses now and then for nodes that are a little slower than most (laggards.go).
 //
 // Invariants:
-//   - A minority holds blocks back only while most of the network does too, and then for a third of the time at most.
+//   - A minority holds blocks back only while most of the network does too, and then for a third of the time at most. A quarter can prolong a jam by 16 s.
 //   - The delay is one that most of the network has reported. Silence, of polls or of receipts, holds nothing back for long.
 //   - A producer that takes under half of an equal share is never held back by that delay.
 package window
@@ -68,6 +69,7 @@ type Window struct {
 	unsampled       bool   // too few were asked for them to stand for the network
 	inFlight        inFlight
 	laggards        laggards
+	jam             jam
 }
 
 // Load is the blocks that are about to be pushed, and the bytes of the Draft that would follow them.
@@ -89,7 +91,7 @@ func New(e *env.Env, sender uplink.Sender, lag *peer.NeighbourLag) *Window {
 // Full reports whether a new block has to wait, behind some that are about to be pushed.
 func (w *Window) Full(next Load) bool {
 	now := w.env.Now()
-	return w.waitsForLaggard() || w.inFlight.full(now, next, w.starved()) || w.fillsQueue(next.Bytes) ||
+	return w.waitsForLaggard() || w.inFlight.full(now, next, w.starved()) || w.fillsQueue(next.Bytes) || w.jam.holds() ||
 		!w.unsampled && w.inFlight.overCeiling(now, next)
 }
 
@@ -147,7 +149,15 @@ func (w *Window) fillsQueue(following int) bool {
 func (w *Window) Pushed(h *block.Header, bytes int) {
 	w.pushed.add(w.env.Now(), h.Producer, bytes)
 	w.latest = pushed{ref: h.Ref(), producer: h.Producer, at: w.env.Now(), cost: bytes + blockCost}
+	w.jam.pushed(w.env.Now(), bytes)
 	w.poll.Within(pollEvery)
+}
+
+// Queues tells how long blocks wait on their way to this node.
+func (w *Window) Queues(delay time.Duration) {
+	if w.jam.queues(w.env.Now(), delay); w.jam.needsPolls(w.env.Now()) {
+		w.poll.Within(pollEvery)
+	}
 }
 
 // Asked names a random sample of the network that was asked for receipts. If the block has just been pushed, it is in flight until those come.
@@ -180,6 +190,9 @@ func (w *Window) open() {
 
 // Saved counts a block of any producer that has been saved at some age.
 func (w *Window) Saved(producer ident.Key, bytes int, age time.Duration) {
+	if age < shareMemory {
+		w.jam.carried.addFor(shareMemory, w.env.Now(), producer, bytes)
+	}
 	if age < memory {
 		w.carried.add(w.env.Now(), producer, bytes)
 	}
@@ -196,8 +209,8 @@ func (w *Window) Heard(from *peer.Peer, m *wire.Seen) {
 // review takes the answers to the last poll, and begins the next.
 func (w *Window) review() {
 	now := w.env.Now()
-	if w.pushed.since(now-w.delay-pollFor) < least {
-		w.delay = 0
+	if w.pushed.since(now-w.delay-pollFor) < least && !w.jam.needsPolls(now) {
+		w.delay, w.jam.delay = 0, 0
 		return
 	}
 	peers, most := w.Majority()
@@ -209,7 +222,9 @@ func (w *Window) review() {
 		w.uplink.Send(p, wire.Control, &wire.Audit{})
 	}
 	slices.Sort(delays)
-	if w.delay = max(delays[len(delays)-most], w.delay-fall); w.delay > 0 {
+	slices.Reverse(delays)
+	w.jam.review(now, delays, most, w.pushed.since(now-memory), w.env.Rand)
+	if w.delay = max(delays[most-1], w.delay-fall); w.delay > 0 {
 		w.modest = w.carried.equalShare(now-memory) / 2
 	}
 	w.poll.Reset(pollEvery)
@@ -231,6 +246,11 @@ type tallied struct {
 }
 
 func (t *tally) add(now env.Time, producer ident.Key, bytes int) {
+	t.addFor(memory, now, producer, bytes)
+}
+
+// addFor is add for a tally with another memory.
+func (t *tally) addFor(memory time.Duration, now env.Time, producer ident.Key, bytes int) {
 	t.blocks = env.AppendLatest(t.after(now-memory), maxTallied, tallied{now, producer, t.total})
 	t.total += bytes
 }

@@ -20,11 +20,12 @@ type rig struct {
 	*Window
 	host      nettest.Host
 	reporting int
+	queueMs   uint16
 	polls     int
 }
 
 func newRig(reporting int) *rig {
-	r := &rig{reporting: reporting}
+	r := &rig{reporting: reporting, queueMs: 2000}
 	network := nettest.New(time.Second)
 	network.Epoch = time.Unix(1e9, 0)
 	r.Window = New(r.host.Boot(network, nettest.Process{}), r, nil)
@@ -38,7 +39,7 @@ func newRig(reporting int) *rig {
 
 func (r *rig) Send(to *peer.Peer, _ wire.Class, _ wire.Message) bool {
 	if r.polls++; int(to.Key[0]) < r.reporting {
-		r.Heard(to, &wire.Seen{QueueMs: 2000})
+		r.Heard(to, &wire.Seen{QueueMs: r.queueMs})
 	}
 	return true
 }

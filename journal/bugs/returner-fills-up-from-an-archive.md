@@ -34,3 +34,6 @@ A consumer's lease brings only the numbers that are lacking. Other versions come
 A node with a consumer now takes another version of a held number at any age, until its own pruning moves the base (`Leases.OwesSiblings`).
 
 The test is `ReturnerFetchesItsConsumersSibling`. The cost is the disk for such versions, which a node with a consumer may fetch though that has read on. They still leave room for live blocks, so a full store puts them off.
+
+That was tried later, with a store that the consumer's unread blocks fill to 95%. The sibling is put off until the consumer has read on, and then comes with no gap: `ReturnerFetchesASiblingThoughItsStoreFills`.
+It is lost only if the archive lets it go before that, like any block that a full store cannot take.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -173,5 +174,53 @@ func TestConsumer_AVersionThatItDoesNotKeepIsFetchedOnlyOnce(t *testing.T) {
 	n.Store.LearnExpiredEnd(store.ExpiredEnd{Header: end, Rival: end, Top: 47, Until: 47}, false)
 	if w.run(3 * untilPruned); saves != 1 || n.holds(end) {
 		t.Errorf("the block was saved %d times, and is held: %v", saves, n.holds(end))
+	}
+}
+
+// The consumer's three diskfuls compete with the sibling for room, which the store may lack already.
+func TestReturnerFetchesASiblingThoughItsStoreFills(t *testing.T) {
+	t.Parallel()
+	for _, held := range []int{4, 32} {
+		t.Run(fmt.Sprintf("with %d blocks", held), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 5, 1)
+			producer, archive, n := w.nodes[0], w.nodes[1], w.nodes[4]
+			st.Must(t, archive.Store.Consumers.Create("archive", nil))
+			st.Must(t, n.Store.Consumers.Create("app", nil))
+			n.limit = 8 << 20
+			n.kill()
+			n.restart(nil)
+			publish := func(blocks int) {
+				for range blocks / 4 {
+					w.history(1, 4, 250_000)
+					w.run(time.Second)
+				}
+			}
+			publish(held)
+			n.kill()
+			sibling := w.confirm(producer.submit(chain.Request{Seq: 3, Body: w.body(250_000), Replace: true}))
+			publish(96)
+			w.run(window + grace + time.Minute)
+			w.history(1, 1, 100)
+			n.restart(nil)
+			w.run(time.Minute)
+			f, handed := stream.Follow(n.Store, nil), false
+			for range 90 {
+				w.run(time.Second)
+				for {
+					e, ok, err := f.NextBody()
+					if st.Must(t, err); !ok {
+						break
+					} else if e.Kind == stream.Gap {
+						t.Fatalf("a gap at %d", e.Seq)
+					}
+					handed = handed || e.Header != nil && e.Header.Hash == sibling.Hash
+				}
+				st.Must(t, n.Store.Consumers.Ack("app", f.Cursor()))
+			}
+			if !handed {
+				t.Error("the consumer has not had the sibling")
+			}
+		})
 	}
 }

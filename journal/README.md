@@ -444,6 +444,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `two-trusted-holders-pass-a-seal` | `a7caf1b6` | [assumptions](assumptions.md) |
 | `whole-anchors` | `d4289fea` | [lookalike-on-a-node-without-the-first](bugs/lookalike-on-a-node-without-the-first.md), [header-version-3](header-version-3.md) |
 | `window-without-silent-peers` | the commit that adds it | [only-peer-holds-a-producer-back](bugs/only-peer-holds-a-producer-back.md) |
+| `guard-in-a-folder-of-its-own` | the commit that adds it | [guard-lists-its-folder](bugs/guard-lists-its-folder.md) |
 | `wide-catch-up-switches` | `17b43ac6` | [wide-catch-up](wide-catch-up.md) |
 
 The folders are benchmarks that run on the present code, and each file's head gives its command.

@@ -2,12 +2,17 @@ package larkcast_test
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 func listenAddresses(members []*nodetest.Member) (addresses []string) {
@@ -128,6 +133,47 @@ func TestLostUDP_PeersWithoutItDoNotPutOffTheReturn(t *testing.T) {
 			cutOff(m, false)
 			awaitTransport(t, m, larkcast.TransportUDP, 15*time.Second)
 			time.Sleep(30 * time.Second)
+		}
+	})
+}
+
+// A gateway may misroute the flow of the validator's own port.
+func TestLostUDP_ValidatorTriesNewPorts(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := autoNet(t, 3)
+		sentry, validator := net.Members[0], net.Members[2]
+		sentry.Config.PrivatePeers = []larkcast.Key{keyOf(t, validator)}
+		validator.Config.Sentries, validator.Config.Bootstrap = []string{sentry.Config.Listen}, []string{}
+		var detoured atomic.Bool
+		validator.NewCore = func(c core.Config) *core.Node {
+			send := c.Send
+			c.Send = func(d wire.Datagram) {
+				detoured.CompareAndSwap(false, d.Detour)
+				send(d)
+			}
+			return core.New(c)
+		}
+		cutOff(validator, true)
+		net.StartAll()
+		if time.Sleep(15 * time.Second); !detoured.Load() {
+			t.Error("it has tried UDP only from its own port")
+		}
+	})
+}
+
+func TestLostUDP_CallToItselfProvesNoReach(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		first := autoNet(t, 2).Members[0]
+		first.NewCore = func(c core.Config) *core.Node {
+			c.Bootstrap = []chain.BootstrapName{{Others: []netip.AddrPort{c.Listen}}} // as through a router
+			return core.New(c)
+		}
+		cutOff(first, true)
+		first.Start()
+		if time.Sleep(5 * time.Second); statusOf(t, first).Peers.Reach == "reachable" {
+			t.Error("it takes itself for reachable")
 		}
 	})
 }

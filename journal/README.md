@@ -366,6 +366,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `majority-of-witnesses` | `920cbc4` | [quorums](quorums.md) |
 | `tcp-members-last`, `tcp-pace-by-claim` | `0cb8b05a` | [tcp](tcp.md) |
 | `tcp-caution-by-sameness` | a draft of the commit that adds it | [tcp-delivery-rate](tcp-delivery-rate.md) |
+| `tcp-shorter-preferences`, `full-size-hellos` | the commit that adds them | [tcp](tcp.md#leads-that-were-followed-up) |
 | `tcp-cut-on-a-jam` | `5e1d5293` | [tcp](tcp.md) |
 | `spare-waits-for-full-connections`, `waiting-for-room-cuts-the-rate` | `dec2631d` | [a producer on TCP](bugs/producer-on-tcp-overfills-its-uplink.md#a-second-look-did-not-find-the-regression) |
 | `tcp-series-variants` | the commit that adds it | [a producer on TCP](bugs/producer-on-tcp-overfills-its-uplink.md) |

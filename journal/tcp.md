@@ -194,3 +194,19 @@ But the node on TCP could not. A producer whose TCP port is closed now has recei
 
 Two contacts that lie together could thus confirm its block, as they could for a producer behind NAT. They could already, by calling it under a third key.
 A node whose port is closed by a firewall does not know that, and still stays pending.
+
+## Leads that were followed up
+
+A model took these from the known issues and from a tester's notes. The simulated runs have twelve nodes, of which one is odd, and give the p99 of all arrivals.
+
+| lead | result |
+| --- | --- |
+| A router takes the renewal of a TCP mapping for a conflict. | Fixed as for UDP: `TestUPnPRenewsItsTCPMappingAndSparesANeighbours`. |
+| A node that has dialed itself by TCP takes its UDP port for open. | Fixed: `TestLostUDP_CallToItselfProvesNoReach`. |
+| A validator whose UDP flow is misrouted tries no new port once TCP answers. | Fixed: `TestLostUDP_ValidatorTriesNewPorts`. It costs a socket and a Hello for each try. |
+| A validator on TCP whose link carries three quarters of the chain saves fewer blocks than on UDP. | Not any more: 6 against 3, in one pair of real runs. |
+| Congestion ends as a trial of TCP begins. | A first preference of two minutes (`tcp-shorter-preferences`) takes a day's 4 h on TCP to 48 min, where the test allows 24. A policed node goes back once more, and has 8.9 s against 0.27. Not kept: late blocks are worse than a relay less. |
+| Three outages of UDP keep a node on TCP for ten minutes. | With 45 s for the first such preference (the same patch), a node behind a flood filter is barred once more, and a fourth outage still brings the ten minutes. Not kept. Whoever can block UDP can also go on blocking it. |
+| A path that drops datagrams of over 1,000 bytes leaves a node on UDP. | With Hellos of full size (`full-size-hellos`) it starts on TCP, and has 0.26 s against 4.6. Not kept: every handshake's first datagram is five times as long, and it finds neither a path that narrows later nor one that is narrow only inwards. Such a path is outside the assumptions, and no block was late. |
+| A policed node behind NAT moves single sessions back and forth. | Real, 100 s each. At 70 packets a second it did not, and 5 blocks were late before the trial. At 20 it went back to UDP once, as a handshake passes the policer, and 9 were late. It stayed on TCP within 70 s. One relapse less would spare half of those, and worsen the row on outages. |
+| A node whose downlink is no faster than the chain is unready without need. | It did not show at eight rates from 3.8 to 5.3 Mbit/s, now that the simulator has connections. So there was nothing to try each header's own delay against. |

@@ -24,6 +24,9 @@ A congested node does not flee for it. Five datagrams in a row must be lost befo
 
 `TestLostUDP_BlocksComeWithinTenSeconds`, of whose six cases three failed before, and `TestLostUDP_WipedNodeIsCalledByTCP`. In 24 runs of eight shapes, with up to 31 nodes, the slowest block took 3.5 s. The note can take 25 s.
 
+On real nodes the slowest block took 2.3 s for one node, 2.5 s for nine of 19, and 2.9 s for nine of 13 with the bootstrap nodes. All had the note.
+No node left UDP in a minute with 30% loss each way, with a downlink that it only just kept up on, or while it was stopped for nine tenths of the time.
+
 ## Cost
 
 A node that dies gets three Hellos and a SYN from each peer that finds it silent. For ten minutes after that, each of them sends up to one SYN a second, or one for each lost address in 2.5 s if it has under eight sessions.

@@ -15,7 +15,7 @@ A caller was known only by its passing port. So each end took the other's listed
 A contact keeps its listening address when it calls. The end that lacks UDP calls its callers back there, and the other end no longer calls it by TCP while it answers.
 The first try made only the dials to bootstrap nodes yield. Other dials then took the session every 3 s, so the rule is where the transport is chosen.
 
-A caller's claimed address counts only on its own host, so it cannot have a third party called.
+A caller's claimed address counts only on its own host, so it cannot have a third party called. Only an address at which the session has been stops calls, so it cannot shield a neighbour on its host from them.
 
 ## Test
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/route"
-	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -89,7 +88,7 @@ func TestASlowBystanderIsNoWitnessAgainstAHealthyFirstHop(t *testing.T) {
 }
 
 func TestASlowBystanderCostsTheOthersNothing(t *testing.T) {
-	longtest.Only(t)
+	SkipUnlessLong(t)
 	t.Parallel()
 	for _, c := range []struct {
 		nodes, slow, rate int

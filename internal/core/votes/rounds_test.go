@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/larkcast/larkcast/internal/lab/longtest"
 )
 
 // round has a voter cast many votes at once, as consensus does. It returns them, and all must be accepted.
@@ -23,7 +21,7 @@ func (n *node) round(votes, size int) (cast []string) {
 }
 
 func TestRoundsOfVotesReachANodeWhoseDownlinkHasRoomForThem(t *testing.T) {
-	longtest.Only(t)
+	SkipUnlessLong(t)
 	t.Parallel()
 	for _, c := range []struct {
 		votes, size int

@@ -40,7 +40,7 @@ func (r pmp) remove(_ context.Context, inside, _ uint16) {
 	_, _ = r.client().AddPortMappingWithDuration("udp", int(inside), 0, 0) // otherwise its lease ends it
 }
 
-func (r pmp) forwardTCP(ctx context.Context, inside uint16, like mapping) error {
+func (r pmp) forwardTCP(ctx context.Context, inside uint16, like mapping, _ bool) error {
 	granted, err := r.client().AddPortMappingWithDuration("tcp", int(inside), int(like.outside.Port()), lease)
 	if err == nil && granted.MappedExternalPort != like.outside.Port() {
 		r.removeTCP(ctx, inside, granted.MappedExternalPort)

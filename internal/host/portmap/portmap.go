@@ -36,8 +36,8 @@ type router interface {
 	// forward makes a mapping, or renews the earlier one, which may be the zero value.
 	forward(ctx context.Context, inside uint16, earlier mapping) (mapping, error)
 	remove(ctx context.Context, inside, outside uint16)
-	// forwardTCP has the same outside port forwarded for TCP, or else none: peers know only one number.
-	forwardTCP(ctx context.Context, inside uint16, like mapping) error
+	// forwardTCP has the same outside port forwarded for TCP, or else none: peers know only one number. held says that this renews it.
+	forwardTCP(ctx context.Context, inside uint16, like mapping, held bool) error
 	removeTCP(ctx context.Context, inside, outside uint16)
 }
 
@@ -135,7 +135,7 @@ func (m *Mapper) renewTCP(ctx context.Context) {
 	if m.madeTCP.outside.Port() != m.made.outside.Port() {
 		m.releaseTCP(ctx)
 	}
-	if err := m.made.router.forwardTCP(ctx, m.Port, m.made); err != nil {
+	if err := m.made.router.forwardTCP(ctx, m.Port, m.made, m.madeTCP.router != nil); err != nil {
 		m.Log.Debug("the router forwards no TCP port", "error", err)
 	} else {
 		m.madeTCP = m.made

@@ -42,7 +42,7 @@ func (l *lender) forward(_ context.Context, inside uint16, _ mapping) (mapping, 
 
 func (l *lender) remove(context.Context, uint16, uint16) { l.ends = time.Time{} }
 
-func (l *lender) forwardTCP(context.Context, uint16, mapping) error {
+func (l *lender) forwardTCP(context.Context, uint16, mapping, bool) error {
 	if l.noTCP {
 		return errors.New("taken")
 	}
@@ -167,6 +167,19 @@ func TestUPnPKeepsOneMappingAndSparesANeighbours(t *testing.T) {
 				t.Fatalf("port %d after %d: %v, from %+v", port, held, err, d)
 			}
 			held = port
+		}
+	}
+}
+
+func TestUPnPRenewsItsTCPMappingAndSparesANeighbours(t *testing.T) {
+	like := mapping{outside: netip.AddrPortFrom(outsideIP, 7400), lifetime: lease}
+	for _, tells := range []bool{false, true} {
+		for holder, renewed := range map[string]bool{"192.168.1.2": true, "192.168.1.9": false} {
+			d := device{clients: map[uint16]string{7400: holder}, tells: tells}
+			r := upnp{connection: &d, local: net.IPv4(192, 168, 1, 2)}
+			if err := r.forwardTCP(t.Context(), 7400, like, renewed); (err == nil) != renewed || d.clients[7400] != holder {
+				t.Errorf("beside the mapping of %s: %v, from %+v", holder, err, d)
+			}
 		}
 	}
 }

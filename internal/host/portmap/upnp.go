@@ -80,7 +80,7 @@ func (r *upnp) add(ctx context.Context, local net.IP, inside, held uint16) (outs
 		switch code := fault.Detail.UPnPError.Errorcode; {
 		case code == onlyPermanentLeases || code == invalidArguments:
 			lifetime = 0
-		case code == portTaken && !cleared && r.leadsHere(ctx, outside, local, inside, outside == held):
+		case code == portTaken && !cleared && r.leadsHere(ctx, "UDP", outside, local, inside, outside == held):
 			// Some routers take a renewal for a conflict.
 			cleared = true
 			r.remove(ctx, inside, outside)
@@ -92,8 +92,8 @@ func (r *upnp) add(ctx context.Context, local net.IP, inside, held uint16) (outs
 }
 
 // leadsHere reports whether an outside port is mapped to this node. If the router does not say, it returns presumed.
-func (r *upnp) leadsHere(ctx context.Context, outside uint16, local net.IP, inside uint16, presumed bool) bool {
-	port, client, _, _, _, err := r.GetSpecificPortMappingEntryCtx(ctx, "", outside, "UDP")
+func (r *upnp) leadsHere(ctx context.Context, protocol string, outside uint16, local net.IP, inside uint16, presumed bool) bool {
+	port, client, _, _, _, err := r.GetSpecificPortMappingEntryCtx(ctx, "", outside, protocol)
 	if err != nil {
 		return presumed
 	}
@@ -152,10 +152,20 @@ func (r *upnp) connections(root *goupnp.RootDevice) (found []connection) {
 	return found
 }
 
-func (r *upnp) forwardTCP(ctx context.Context, inside uint16, like mapping) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (r *upnp) forwardTCP(ctx context.Context, inside uint16, like mapping, held bool) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
-	return r.AddPortMappingCtx(ctx, "", like.outside.Port(), "TCP", inside, r.local.String(), true, "larkcast", uint32(like.lifetime/time.Second))
+	outside := like.outside.Port()
+	add := func() error {
+		return r.AddPortMappingCtx(ctx, "", outside, "TCP", inside, r.local.String(), true, "larkcast", uint32(like.lifetime/time.Second))
+	}
+	err := add()
+	fault, answered := errors.AsType[*soap.SOAPFaultError](err)
+	if answered && fault.Detail.UPnPError.Errorcode == portTaken && r.leadsHere(ctx, "TCP", outside, r.local, inside, held) {
+		r.removeTCP(ctx, inside, outside)
+		return add()
+	}
+	return err
 }
 
 func (r *upnp) remove(ctx context.Context, _, outside uint16)    { r.delete(ctx, "UDP", outside) }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
@@ -84,7 +83,7 @@ func TestAConfirmedBlockOfARemovedProducerLeavesItsPartition(t *testing.T) {
 
 // TestTheReachOfARemovedProducersBlock checks at larger sizes that a key without accomplices gains nothing, and logs the reach.
 func TestTheReachOfARemovedProducersBlock(t *testing.T) {
-	if !longtest.Huge() {
+	if !*huge {
 		t.Skip("needs -huge")
 	}
 	for _, r := range []removal{

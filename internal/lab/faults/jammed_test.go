@@ -4,14 +4,13 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/lab/faults"
-	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
 
 // The load needs about three quarters of each shared link.
 func TestLinksThatJamJustAfterTheirNodesHaveJoinedLoseNoVotes(t *testing.T) {
-	longtest.Only(t)
+	onlyIfLong(t)
 	t.Parallel()
 	for _, seed := range []string{"seed=1", "seed=2", "seed=3"} {
 		t.Run(seed, func(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/link"
-	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
@@ -127,7 +126,7 @@ func TestOverloadReachesTheCallerAndTheLinksStayFull(t *testing.T) {
 	for i, seed := range []string{"seed=1", "seed=2"} {
 		t.Run(seed, func(t *testing.T) {
 			if i > 0 {
-				longtest.Only(t)
+				costly(t)
 			}
 			overload(t, seed)
 		})

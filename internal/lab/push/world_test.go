@@ -1,6 +1,7 @@
 package push
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"testing"
@@ -17,6 +18,16 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
+
+var long = flag.Bool("long", false, "also run the largest networks and the further seeds")
+
+// costly skips a test unless -long is given.
+func costly(t *testing.T) {
+	t.Helper()
+	if !*long {
+		t.Skip("needs -long")
+	}
+}
 
 // trial returns the reference network at a size, without votes or churn.
 func trial(t *testing.T, nodes int, lossless bool, settings ...string) *faults.Trial {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
-	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // recount is how often the contacts' transports are counted, while anything goes by TCP.
@@ -27,7 +26,7 @@ func (e *Estimator) measuredByTCP() bool {
 	var udp, called int
 	for _, p := range e.table.Within(ident.Subtree{}) {
 		switch {
-		case p.TCP && !wire.IsTCPCaller(p.Addr):
+		case p.CalledByTCP():
 			called++
 		case !p.TCP && !p.Unanswering(now):
 			udp++

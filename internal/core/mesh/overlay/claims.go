@@ -139,7 +139,7 @@ func (o *Overlay) believe(c *contact, told wire.Claims) {
 	if told.Flags.Has(wire.Private) {
 		told.Flags &^= reachClaims
 	}
-	if c.noteListening(told); wire.IsTCPCaller(c.Addr) {
+	if c.noteListening(told); c.TCPCaller() {
 		told.Flags, told.Addr, told.Links = told.Flags&^reachClaims, netip.AddrPort{}, nil
 	}
 	depth, reachable := min(told.Depth, maxDepth), told.Flags.Has(wire.Reachable)

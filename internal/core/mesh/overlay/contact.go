@@ -55,8 +55,8 @@ type contact struct {
 	session.Session
 
 	indexedAt netip.AddrPort // its key in roster.byAddr
-	listensAt netip.AddrPort // where it was last dialed or has said to dial it, which outlasts a call by TCP; or zero
-	saysOpen  bool           // it claims to be dialable, which a caller by TCP is not believed to be
+	metAt     netip.AddrPort // the last address of its session that was not a TCP caller's, or zero
+	listensAt netip.AddrPort // where it claims to be dialable, or zero; see callBack
 	observed  netip.AddrPort // where it sees this node
 	// seesOwnAddress says that observed has the IP address of the node's socket, so nothing between them translates it.
 	seesOwnAddress bool
@@ -85,7 +85,7 @@ func (c *contact) dialable() bool { return c.Reachable || c.flags.Has(wire.Undec
 // diedUntested reports whether a node that was worth calling fell silent before it could say that it still is.
 // At a new address, the first dial-back that reaches it makes it worth calling.
 func (c *contact) diedUntested() bool {
-	return (c.expected || c.flags.Has(wire.NewPorts)) && c.mayBeUntested() && !wire.IsTCPCaller(c.Addr)
+	return (c.expected || c.flags.Has(wire.NewPorts)) && c.mayBeUntested() && !c.TCPCaller()
 }
 
 // mayBeUntested reports whether the contact was last heard so early in its session that it may not have known its reach.
@@ -177,7 +177,7 @@ func (h host) Renewed(s *session.Session, dialed bool) {
 	}
 	h.roster.byAddr[c.Addr], c.indexedAt = c, c.Addr
 	h.dialer.noteFound(c.Addr, c.Key)
-	if h.noteTransport(c); wire.IsTCPCaller(c.Addr) && c.introduced {
+	if h.noteTransport(c); c.TCPCaller() && c.introduced {
 		h.disbelieve(c)
 	}
 	h.live.greet(c, dialed)

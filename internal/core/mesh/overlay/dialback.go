@@ -20,7 +20,7 @@ const (
 
 // onCheck helps a peer to find out whether it is behind NAT.
 func (r *reachability) onCheck(from *contact, m *wire.Check) {
-	if wire.IsTCPCaller(from.Addr) || from.flags.Has(wire.Private) || !r.transport.afford(from, checkCost) {
+	if from.TCPCaller() || from.flags.Has(wire.Private) || !r.transport.afford(from, checkCost) {
 		return
 	}
 	addr := from.dialAddr()
@@ -46,7 +46,7 @@ func (r *reachability) onCheck(from *contact, m *wire.Check) {
 	}
 	var asked [dialBackPeers]*contact
 	suitable := func(c *contact) bool {
-		return c != from && !c.Suspect() && !wire.IsTCPCaller(c.Addr) && !c.mayHide() && (!onlyOld || !young(c)) && !slices.Contains(asked[:], c) &&
+		return c != from && !c.Suspect() && !c.TCPCaller() && !c.mayHide() && (!onlyOld || !young(c)) && !slices.Contains(asked[:], c) &&
 			usable(addr, c.Addr) && !slices.Contains(c.Links, from.Tag())
 	}
 	spared := r.sparedFromDialingBack(suitable)

@@ -232,7 +232,7 @@ func (d *dialer) dialSeed(s *seed) {
 			d.host.enterThrough(contactOf(&found.Peer))
 		case errors.Is(err, session.ErrSelf):
 			s.self = true
-			d.reach.presumeReachable()
+			d.onSelfDialed(err)
 			d.host.settle()
 		case errors.Is(err, session.ErrTwin):
 			d.host.onTwinDialed()
@@ -243,6 +243,13 @@ func (d *dialer) dialSeed(s *seed) {
 	})
 	if s.silences >= detourAfter && (d.transport.behindSentries || d.host.alone()) {
 		d.transport.sessions.Detour(s.addr)
+	}
+}
+
+// onSelfDialed takes a session.ErrSelf from a bootstrap or lost address, at which others have reached this node too.
+func (d *dialer) onSelfDialed(err error) {
+	if !errors.Is(err, session.ErrSelfByTCP) {
+		d.reach.presumeReachable()
 	}
 }
 

@@ -19,7 +19,7 @@ func (o *Overlay) watchesAlone(c *contact) bool {
 // throughNAT reports whether the path to a contact may lead through a mapping of this node's NAT. A port that is
 // forwarded is no mapping, but a contact that sees another address is not using it.
 func (o *Overlay) throughNAT(c *contact) bool {
-	return !o.Reachable() || c.calledByTCP() || c.observed.IsValid() && c.observed != o.reach.endpoint.advertised
+	return !o.Reachable() || c.CalledByTCP() || c.observed.IsValid() && c.observed != o.reach.endpoint.advertised
 }
 
 func (o *Overlay) onObserved(by *contact, addr netip.AddrPort) { o.reach.noteObserved(by, addr) }

@@ -50,18 +50,18 @@ type fallback struct {
 	tryAt       env.Time
 }
 
-// calledByTCP reports whether the session is on a connection that this node has made.
-func (c *contact) calledByTCP() bool { return c.TCP && !wire.IsTCPCaller(c.Addr) }
-
 // openCaller reports whether a contact of the table has called by TCP, and says that it can be dialed at an address that is known.
-func (c *contact) openCaller() bool {
-	return c.chosen && wire.IsTCPCaller(c.Addr) && c.saysOpen && c.listensAt.IsValid()
-}
+func (c *contact) openCaller() bool { return c.chosen && c.TCPCaller() && c.listensAt.IsValid() }
 
 // noteListening takes a contact's claims, before those of a caller are disbelieved. A caller cannot name another host.
 func (c *contact) noteListening(told wire.Claims) {
-	if c.saysOpen = told.Flags.Has(wire.Reachable | wire.Undecided); told.Addr.Addr() == wire.Plain(c.Addr).Addr() {
+	switch {
+	case !told.Flags.Has(wire.Reachable | wire.Undecided):
+		c.listensAt = netip.AddrPort{}
+	case told.Addr.Addr() == wire.Plain(c.Addr).Addr():
 		c.listensAt = told.Addr
+	default:
+		c.listensAt = c.metAt
 	}
 }
 
@@ -87,20 +87,20 @@ func (o *Overlay) chooseTransports(addr netip.AddrPort, silent time.Duration) se
 	return session.Transports{UDP: true, TCP: (atOnce || needed && silent >= udpGrace) && !o.hasCallerWithoutUDP(addr)}
 }
 
-// hasCallerWithoutUDP reports whether the node that listens at an address has called by TCP, answers, and claims no reach. A call by
+// hasCallerWithoutUDP reports whether the node that was met at an address has since called by TCP, answers, and claims no reach. A call by
 // TCP would only take the session from it: see callBack.
 func (o *Overlay) hasCallerWithoutUDP(addr netip.AddrPort) bool {
 	return slices.ContainsFunc(o.roster.items, func(c *contact) bool {
-		return c.listensAt == addr && wire.IsTCPCaller(c.Addr) && !c.saysOpen && !c.Suspect()
+		return c.metAt == addr && c.TCPCaller() && !c.listensAt.IsValid() && !c.Suspect()
 	})
 }
 
 // noteTransport follows a handshake. The first that only TCP has answered speeds up the dials that come of it.
 func (o *Overlay) noteTransport(c *contact) {
-	if !wire.IsTCPCaller(c.Addr) {
-		c.listensAt = c.dialAddr()
+	if !c.TCPCaller() {
+		c.metAt = c.Addr
 	}
-	if f := &o.fallback; c.calledByTCP() && f.byTCP == 0 {
+	if f := &o.fallback; c.CalledByTCP() && f.byTCP == 0 {
 		f.byTCP, f.tryAt = 1, o.env.Now()+f.pause
 	}
 }
@@ -108,6 +108,7 @@ func (o *Overlay) noteTransport(c *contact) {
 // reviseTransport runs in each tick.
 func (o *Overlay) reviseTransport() {
 	if o.transport.allowed == wire.TCP {
+		o.redial(redials, o.transport.sessions.Dial, (*contact).Suspect) // which replaces a connection that has died in silence
 		o.callBack()
 	}
 	if o.transport.allowed != wire.Auto {
@@ -119,7 +120,7 @@ func (o *Overlay) reviseTransport() {
 	for _, c := range o.roster.items {
 		switch {
 		case c.Suspect():
-		case c.calledByTCP():
+		case c.CalledByTCP():
 			if f.byTCP++; c.dialable() {
 				open++
 			}
@@ -224,7 +225,7 @@ func (o *Overlay) tryUDP() {
 				return
 			}
 			for _, other := range o.roster.items {
-				if other.calledByTCP() {
+				if other.CalledByTCP() {
 					o.moveToUDP(other, func(bool) {})
 				}
 			}
@@ -234,7 +235,7 @@ func (o *Overlay) tryUDP() {
 
 // nextToTry returns the peer of one of those kinds whose turn it is, or nil.
 func (o *Overlay) nextToTry(dialable bool) *contact {
-	ofKind := func(c *contact) bool { return c.calledByTCP() && !c.Suspect() && c.dialable() == dialable }
+	ofKind := func(c *contact) bool { return c.CalledByTCP() && !c.Suspect() && c.dialable() == dialable }
 	oldest := env.Never
 	for _, c := range o.roster.items {
 		if ofKind(c) {
@@ -249,7 +250,9 @@ func (o *Overlay) moveToUDP(c *contact, done func(moved bool)) {
 		o.fallback.trying--
 		done(err == nil && !s.TCP)
 	}) {
-		o.fallback.trying++
+		if o.fallback.trying++; o.transport.behindSentries && o.fallback.udpFailed {
+			o.transport.sessions.Detour(c.Addr)
+		}
 	}
 }
 

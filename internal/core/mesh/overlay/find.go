@@ -83,7 +83,7 @@ func (c *contact) referable() bool { return c.dialable() && !c.Suspect() }
 
 // newcomer reports whether the contact may have yet to find out that it is dialable.
 func (c *contact) newcomer(now env.Time) bool {
-	return c.introduced && !c.flags.Has(wire.Private|wire.Punchable) && !c.Suspect() && now-c.opened < testedWithin && !wire.IsTCPCaller(c.Addr)
+	return c.introduced && !c.flags.Has(wire.Private|wire.Punchable) && !c.Suspect() && now-c.opened < testedWithin && !c.TCPCaller()
 }
 
 // ask sends a Find. It calls done once, later, with contacts that fit the question.

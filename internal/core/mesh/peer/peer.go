@@ -80,6 +80,12 @@ type Peer struct {
 	slots []slotValue
 }
 
+// TCPCaller reports whether the session is in a connection that the peer has made. Addr is then a passing port, which nobody can dial.
+func (p *Peer) TCPCaller() bool { return wire.IsTCPCaller(p.Addr) }
+
+// CalledByTCP reports whether the session is in a connection that this node has made.
+func (p *Peer) CalledByTCP() bool { return p.TCP && !p.TCPCaller() }
+
 // Tag names the peer among the members of its neighbourhood.
 func (p *Peer) Tag() uint32 { return uint32(p.ID.Top()) }
 

@@ -88,7 +88,7 @@ func (l *Layer) onHello(from netip.AddrPort, packet []byte, waited time.Duration
 		l.env.Count("drop_handshake_invalid")
 		return
 	}
-	h.stranger = payload[0]&flagPublic != 0 && !l.calledByTCP && !l.recent.has(from)
+	h.stranger = payload[0]&flagPublic != 0 && !l.cameByTCP && !l.recent.has(from)
 	a.add(h)
 	if len(a.order) > maxHalfOpen && a.dropOldest() {
 		l.env.Count("drop_half_open")
@@ -151,7 +151,7 @@ func (l *Layer) onFinish(from netip.AddrPort, packet []byte) {
 	if l.crossed(h.handshake.Remote(), from, false) != nil {
 		return
 	}
-	k := &keys{cipher: h.handshake.Cipher(), addr: from, source: l.calledAt, tcp: l.calledByTCP, local: h.local, remote: h.caller.index}
+	k := &keys{cipher: h.handshake.Cipher(), addr: from, source: l.calledAt, tcp: l.cameByTCP, local: h.local, remote: h.caller.index}
 	k.repeated = h.sent != h.began
 	l.establish(h.handshake.Remote(), abilities, k, l.roundTrip(h.began, h.sent), false)
 }

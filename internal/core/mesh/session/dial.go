@@ -35,6 +35,8 @@ var (
 	ErrRefused = errors.New("too many sessions, or the node there is banned")
 	// ErrOutdated says that the node there lacks an ability of wire.Oldest.
 	ErrOutdated = errors.New("the node there runs a release that is too old")
+	// ErrSelfByTCP is the ErrSelf of a call that says nothing of the UDP port.
+	ErrSelfByTCP = fmt.Errorf("%w, by TCP", ErrSelf)
 	// ErrBusy is the ErrSilent of a node that has sent a Cookie, and so has more callers than it can answer.
 	ErrBusy = fmt.Errorf("%w but a cookie", ErrSilent)
 )
@@ -217,7 +219,7 @@ func (l *Layer) onCookie(from netip.AddrPort, packet []byte) {
 	}
 	d.hello = slices.Clone(d.hello) // the uplink may still hold the old one
 	copy(d.hello[helloCookie:], packet[prefixSize:cookieSize])
-	d.cookies, d.cookieByTCP = d.cookies+1, l.calledByTCP
+	d.cookies, d.cookieByTCP = d.cookies+1, l.cameByTCP
 	d.source, d.hellos = l.answeredSource(d), 0 // the cookie holds for that address alone
 	d.wait, d.attempts = firstWait, Attempts
 	l.sendHello(d)
@@ -228,7 +230,7 @@ func (l *Layer) onWelcome(from netip.AddrPort, packet []byte) {
 	if d == nil {
 		return
 	}
-	k := &keys{addr: from, tcp: l.calledByTCP, local: index(packet), remote: binary.BigEndian.Uint32(packet[prefixSize:])}
+	k := &keys{addr: from, tcp: l.cameByTCP, local: index(packet), remote: binary.BigEndian.Uint32(packet[prefixSize:])}
 	var finish []byte
 	abilities, err := readPeer(d.handshake, packet[prefixSize+indexSize:])
 	if err == nil {
@@ -242,7 +244,9 @@ func (l *Layer) onWelcome(from netip.AddrPort, packet []byte) {
 	case d.handshake.Remote().Key == l.self:
 		err = ErrTwin
 		if h := l.acceptor.byIndex[k.remote]; h != nil && h.caller.index == k.local {
-			err = ErrSelf // this very layer answered
+			if err = ErrSelf; l.cameByTCP { // this very layer answered
+				err = ErrSelfByTCP
+			}
 		}
 		l.endDial(d, nil, err)
 		return

@@ -338,6 +338,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Peers that had pruned a number counted as holders of its sibling](pruned-peers-count-as-holders-of-a-sibling.md)
 - [One restart after a large scale-down hung](leavers-fill-the-memory.md)
 - [A start's wait for silent peers began in the past](wait-begins-in-the-past.md)
+- [A start on a slow disk did not end while blocks kept coming](headers-keep-the-memory-from-the-disk.md)
 - [A trusted node read all former keys every second](trusted-node-restates-every-key.md)
 - [The checker called healed nodes unready for nothing](checker-blames-healed-nodes.md)
 - [A node with a stale list said that it was catching up](stale-list-is-called-catching-up.md)

@@ -6,6 +6,8 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 func TestStart_TheWaitForASilentPeerPassesBesideTheFetch(t *testing.T) {
@@ -126,5 +128,19 @@ func TestStart_ALongTurnTakesNothingFromASilentPeersWait(t *testing.T) {
 	w.ready(n)
 	if waited := w.clock.Now() - called; called == 0 || waited < 5*time.Second {
 		t.Errorf("the node is ready %v after it called the silent peer", waited)
+	}
+}
+
+// Each write takes longer than the time between two blocks, so there is always a new header to record.
+func TestStart_EndsThoughHeadersComeFasterThanTheDiskWrites(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	producer, n := w.nodes[0], w.nodes[4]
+	w.setNetwork(w.nodes, withConfirmations(1))
+	n.sync = time.Second
+	n.restart(memfs.New())
+	for began := w.clock.Now(); !n.Ready(); w.run(100 * time.Millisecond) {
+		if producer.offer(w.body(100), 0); w.clock.Now()-began > 20*time.Second {
+			t.Fatalf("after 20 s it still waits for %s", n.Status().Awaited)
+		}
 	}
 }

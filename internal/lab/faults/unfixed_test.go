@@ -49,7 +49,7 @@ var openCauses = []struct {
 }{
 	{"slow-downlink", "92000053f 77300033f 501600072fm 99300677f 77300016f 72000645f 99300774f 5001109f", slow},
 	{"slow-holder", "210200f 50379f 25000314fs 17790fb 72000930f", slow},
-	{"slow-disk", "603004577 181001007", slow},
+	{"slow-disk", "181001007", slow},
 	{"unknown-address", "603004015 501100477f 501100477fm 501100477fv 501100477fsx", slow},
 	{"holder-without-udp", "502100009vrlstxuw 502000084vrlstxu", slow},
 	{"one-relay", "603003786 501000950 504000157n 191001275", slow},

@@ -16,6 +16,7 @@ import (
 // Invariants:
 //   - One job runs at a time, and whatever fails is still to be done at the next tick.
 //   - A pruning that is due goes first, so a full disk cannot keep the node from curing it.
+//   - The other kinds of change take turns, so one that is due again after each write keeps no other from the disk.
 type Keeper struct {
 	ground
 	wants *Wants
@@ -23,6 +24,7 @@ type Keeper struct {
 	keys  Holds
 
 	running bool
+	turn    int       // the kind of change that is looked at first
 	failed  bool      // the last change did
 	faultAt *env.Time // when a read of the disk last failed, or nil
 	reviser *env.Timer
@@ -57,22 +59,7 @@ func (kp *Keeper) Run() {
 	if kp.running {
 		return
 	}
-	now, change := kp.node.Now(), kp.unsavedHeads()
-	if change == nil {
-		change = kp.memory.UnsavedPeers()
-	}
-	if change == nil {
-		change = kp.node.Bulk.Unsaved()
-	}
-	if change == nil {
-		change = kp.wants.UnsavedPushes()
-	}
-	if change == nil && kp.node.Store.DeparturesUnwritten(now) {
-		change = func() error { return kp.node.Store.SyncDepartures(now) }
-	}
-	if change == nil {
-		change = kp.unsavedStop()
-	}
+	now, change := kp.node.Now(), kp.nextChange()
 	// A full disk must not keep the node from the pruning that would cure it.
 	prunes, start := kp.pruneDue(), kp.node.Pruned.ForStart
 	if prunes {
@@ -105,6 +92,30 @@ func (kp *Keeper) Run() {
 			kp.Run()
 		},
 	})
+}
+
+// nextChange returns the change whose turn it is, or nil if none is due.
+func (kp *Keeper) nextChange() func() error {
+	kinds := [...]func() func() error{
+		kp.unsavedHeads, kp.memory.UnsavedPeers, kp.node.Bulk.Unsaved, kp.wants.UnsavedPushes, kp.unsavedDepartures, kp.unsavedStop,
+	}
+	for i := range kinds {
+		kind := (kp.turn + i) % len(kinds)
+		if change := kinds[kind](); change != nil {
+			kp.turn = kind + 1
+			return change
+		}
+	}
+	kp.turn = 0
+	return nil
+}
+
+func (kp *Keeper) unsavedDepartures() func() error {
+	now := kp.node.Now()
+	if !kp.node.Store.DeparturesUnwritten(now) {
+		return nil
+	}
+	return func() error { return kp.node.Store.SyncDepartures(now) }
 }
 
 // unsavedHeads returns a change that writes the bases and latest headers found so far, or nil if none

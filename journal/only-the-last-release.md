@@ -24,3 +24,10 @@ Two tests of streams had used an unshared peer to make many handshakes. One now 
 | The plain print in a log's state | `dfdd41a6` hashes it into its sums too. |
 | Asking a signer for version 2 after it refuses 3 | An outside signer may parse headers, whatever the node's release. |
 | Receipts without an echo | `dfdd41a6` sends those. |
+
+## The clients' record
+
+It had excused nodes of `977975b4` from a dozen rules, and kept trusted nodes, groups and large votes back until the upgrade was over. All of that is gone: a node of `dfdd41a6` is held to every rule, and the run pins and unpins the header's version.
+Four such upgrades passed, two of them with `-trusted -firewalls`.
+
+CI's three runs now have applications. Of 12 on a crowded machine, 10 passed. The other two, and four earlier upgrades, ran while 36 nodes shared three cores. They failed with `late_wrong`, since the reader itself was seconds behind, and three of the upgrades also lost votes.

@@ -21,9 +21,6 @@ func (m missedVotes) covers(c cast) bool {
 // voteReports checks what streams said of late and missed votes.
 func (v *verdict) voteReports(r *record, heard map[int][]*life) {
 	for _, l := range r.Lives {
-		if l.Old {
-			continue
-		}
 		v.lateMarks(r, l)
 		v.exactCounts(r, l, heard)
 		if l.To == forever {

@@ -43,7 +43,7 @@ func (v *verdict) readiness(r *record) {
 		}
 		node, began := f.Nodes[0], f.Lifted
 		i := slices.IndexFunc(r.Sights, func(s sight) bool { return s.Node == node && s.From > began && s.Ready })
-		if i < 0 || r.old(node, began, r.Sights[i].To) {
+		if i < 0 {
 			continue
 		}
 		s := r.Sights[i]
@@ -64,7 +64,7 @@ func (v *verdict) readiness(r *record) {
 		given := bootstraps
 		if node == validator {
 			given = sentries
-		} else if r.Trusted != nil && began >= r.Current {
+		} else if r.Trusted != nil {
 			given = r.Trusted
 		}
 		for _, peer := range given {
@@ -153,7 +153,7 @@ func (v *verdict) transports(r *record) {
 		last[s.Node] = s
 	}
 	for _, l := range r.Lives {
-		if l.To != forever || l.Old {
+		if l.To != forever {
 			continue
 		}
 		failures := 0

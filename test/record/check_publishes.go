@@ -21,7 +21,7 @@ func (r *record) sizes() map[block]int {
 func (r *record) onOneDisk(j *job) bool {
 	first, last := j.Tries[0], j.Tries[len(j.Tries)-1]
 	return !slices.ContainsFunc(j.Tries, func(t try) bool { return t.Node != first.Node }) &&
-		!r.suffered(first.Node, diskLost, first.From, last.To) && !r.old(first.Node, first.From, last.To)
+		!r.suffered(first.Node, diskLost, first.From, last.To)
 }
 
 // answers checks that each answer names the request's own block, at a number that was free.
@@ -79,7 +79,7 @@ func (v *verdict) copies(r *record) {
 		}
 		var holders []int
 		for n := range nodeCount {
-			lacks := slices.Contains(c.Lackers, n) && !r.suffered(n, diskLost, since, c.Surveyed) && !r.old(n, since, c.Surveyed)
+			lacks := slices.Contains(c.Lackers, n) && !r.suffered(n, diskLost, since, c.Surveyed)
 			unreached := !slices.ContainsFunc(c.job.Tries, func(t try) bool { return !r.parted(t.Node, n, since, c.To) })
 			if n != c.Node && !lacks && !unreached {
 				holders = append(holders, n)
@@ -89,7 +89,7 @@ func (v *verdict) copies(r *record) {
 			v.breach("few_copies", "node %d confirmed %v at %v, which only %v can have held", c.Node, c.Named, c.To, holders)
 		}
 		listed := slices.DeleteFunc(holders, func(n int) bool { return !slices.Contains(r.Trusted, n) })
-		if r.Trusted != nil && since >= r.Current && len(listed) < confirmations {
+		if r.Trusted != nil && len(listed) < confirmations {
 			v.breach("few_trusted", "node %d confirmed %v at %v, which of the trusted nodes only %v can have held", c.Node, c.Named, c.To, listed)
 		}
 	}

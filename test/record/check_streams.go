@@ -55,8 +55,7 @@ func (v *verdict) streams(r *record) {
 				}
 			case "refused":
 				passing := slices.ContainsFunc([]string{"0 ", "429 ", "503 "}, func(s string) bool { return strings.HasPrefix(e.Got, s) })
-				upgraded := r.old(e.Node, 0, e.At) && r.suffered(e.Node, down, e.At-reach, e.At)
-				if !passing && !upgraded && !r.suffered(e.Node, diskLost, e.At-reach, e.At+reach) {
+				if !passing && !r.suffered(e.Node, diskLost, e.At-reach, e.At+reach) {
 					v.breach("read_refused", "%s got %s from node %d at %v, for its place or %v", a.Name, e.Got, e.Node, e.At, e.block)
 				}
 			case "open":
@@ -191,7 +190,7 @@ func (r *record) witnesses(yield func(*reader, *life) bool) {
 		}
 		opened := a.Events[0]
 		i := slices.IndexFunc(r.Lives, func(l *life) bool { return l.Node == opened.Node && l.From <= opened.At && opened.At <= l.To })
-		if i >= 0 && !r.Lives[i].Old && !yield(a, r.Lives[i]) {
+		if i >= 0 && !yield(a, r.Lives[i]) {
 			return
 		}
 	}

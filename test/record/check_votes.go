@@ -23,7 +23,7 @@ func (v *verdict) votes(r *record) {
 				continue
 			}
 			isOwed := r.together(c.From-voteWindow, c.To+voteWindow, path(c.Node, l.Node)...)
-			if !isOwed && !l.Old && r.onlyPaused(l, c) {
+			if !isOwed && r.onlyPaused(l, c) {
 				isOwed = true
 				v.counts["casts owed after a pause"]++
 			}
@@ -36,7 +36,7 @@ func (v *verdict) votes(r *record) {
 				owed += count(isOwed && wanted)
 				lost += count(isOwed && wanted && missing)
 				v.counts["votes owed, to readers of groups"] += count(isOwed && wanted && l.Groups != nil)
-				v.counts["votes owed, large"] += count(isOwed && wanted && c.From > r.Current && serial%largeEvery == 0)
+				v.counts["votes owed, large"] += count(isOwed && wanted && serial%largeEvery == 0)
 				v.counts["votes owed, urgent"] += count(isOwed && wanted && c.Urgent)
 				known += count(missing && c.From > l.Listening+voteSlot && survivors(heard[serial]) >= 3)
 			}
@@ -45,7 +45,7 @@ func (v *verdict) votes(r *record) {
 		if lost*100 > owed {
 			v.breach("votes_lost", "node %d, started at %v, missed %d of %d votes", l.Node, l.From, lost, owed)
 		}
-		if l.To != forever || l.Old || l.Groups != nil { // a reader of groups may be told of a time, and no count
+		if l.To != forever || l.Groups != nil { // a reader of groups may be told of a time, and no count
 			continue
 		}
 		v.counts["votes lost to faults"] += known
@@ -67,7 +67,7 @@ func (v *verdict) votes(r *record) {
 func (r *record) onlyPaused(l *life, c cast) bool {
 	from, to := c.From-voteWindow, c.To+voteLife
 	i := slices.IndexFunc(r.Faults, func(f *fault) bool { return f.Kind == paused && f.Nodes[0] == l.Node && f.From <= to && f.To >= from })
-	if i < 0 || l.Node == c.Node || l.To < to || c.From < r.Current {
+	if i < 0 || l.Node == c.Node || l.To < to {
 		return false
 	}
 	others := record{Faults: slices.Delete(slices.Clone(r.Faults), i, i+1)}
@@ -81,10 +81,10 @@ func count(yes bool) int {
 	return 0
 }
 
-// survivors counts the processes that ran to the end with today's release, and so can tell others what they missed.
+// survivors counts the processes that ran to the end, and so can tell others what they missed.
 func survivors(lives []*life) (n int) {
 	for _, l := range lives {
-		n += count(l.To == forever && !l.Old)
+		n += count(l.To == forever)
 	}
 	return n
 }

@@ -63,9 +63,7 @@ func (w *world) build() {
 		w.nodes[i] = n
 	}
 	countStrays()
-	if *oldFlag == "" {
-		w.raiseFirewalls()
-	}
+	w.raiseFirewalls()
 	for key, nodes := range publishers {
 		w.keys[key] = w.nodes[nodes[0]].key
 	}
@@ -80,22 +78,23 @@ func (w *world) build() {
 		w.nodes[i].flags = append(w.nodes[i].flags, "--private-peers", w.nodes[validator].key)
 		w.nodes[validator].flags = append(w.nodes[validator].flags, "--sentries", endpoint(i))
 	}
-	w.writeNetwork(*oldFlag == "")
+	w.writeNetwork(*oldFlag != "")
 }
 
 func (w *world) networkFile() string { return filepath.Join(w.dir, "network.toml") }
 
-// writeNetwork replaces the network file. The earlier release refuses one that is current.
-func (w *world) writeNetwork(current bool) {
+// writeNetwork replaces the network file. A pinned one has header version 2, as an upgrade needs.
+func (w *world) writeNetwork(pinned bool) {
 	text := fmt.Sprintf("name = \"record\"\nconfirmations = %d\nproducers = %s\nvoters = %s\n", confirmations,
 		encode(w.keys), encode(append(each(voters, func(i int) string { return w.nodes[i].key }), w.keys[0])))
-	if current {
-		text += fmt.Sprintf("max_vote_bytes = %d\n", maxVoteBytes)
+	text += fmt.Sprintf("max_vote_bytes = %d\n", maxVoteBytes)
+	if pinned {
+		text += "header_version = 2\n"
 	}
-	if current && *wideFlag {
-		text += fmt.Sprintf("header_version = 3\nmax_block_bytes = %d\n", maxBlockBytes)
+	if *wideFlag {
+		text += fmt.Sprintf("max_block_bytes = %d\n", maxBlockBytes)
 	}
-	if current && *trustedFlag {
+	if *trustedFlag {
 		text += fmt.Sprintf("trusted = %s\n", encode(each(trusted, func(i int) string { return w.nodes[i].key + "@" + endpoint(i) })))
 	} else {
 		text += fmt.Sprintf("bootstrap = %s\n", encode(each(bootstraps, endpoint)))

@@ -80,7 +80,7 @@ func (n *node) start() {
 	}
 	n.watcher.Go(func() { n.watch(alive, l) })
 	go n.hearVotes(alive, l)
-	go n.witness(alive, l)
+	go n.witness(alive)
 	if slices.Contains(cmd.Args, "--topics") {
 		for _, topic := range topics {
 			go n.hearMessages(alive, l, topic)

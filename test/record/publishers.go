@@ -41,12 +41,11 @@ const maxBlockBytes = 32 << 20
 // timeFor is how much longer a client waits for a large body.
 func timeFor(size int) time.Duration { return time.Duration(size>>22) * time.Second }
 
-// publishWide sends a wide block of any key about every 8 s, once the network allows them.
+// publishWide sends a wide block of any key about every 8 s.
 func (w *world) publishWide(ctx context.Context, rng *rand.Rand) {
 	for pause(ctx, upTo(rng, 16*time.Second)) {
-		if p := (publisher{w: w, key: rng.IntN(keyCount), rng: rng, wide: true}); w.current.Load() {
-			p.work(pick(rng, numbered, withID), pick(rng, publishers[p.key]...))
-		}
+		p := publisher{w: w, key: rng.IntN(keyCount), rng: rng, wide: true}
+		p.work(pick(rng, numbered, withID), pick(rng, publishers[p.key]...))
 	}
 }
 

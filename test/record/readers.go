@@ -37,9 +37,8 @@ func (n *node) eventOf(name string, got answer) event {
 func (w *world) note(a *reader, e event) { w.edit(func(*record) { a.Events = append(a.Events, e) }) }
 
 // witness follows the node from block 1 for one life, and resumes only after a gap.
-func (n *node) witness(alive context.Context, l *life) {
+func (n *node) witness(alive context.Context) {
 	a, cursor := n.w.newReader(witness), origin
-	n.w.edit(func(*record) { a.Stayed = !l.Old })
 	for more := true; more; more = pause(alive, 200*time.Millisecond) {
 		for name, got := range n.stream(alive, http.MethodGet, "/v1/events/blocks?after="+cursor, nil) {
 			e := n.eventOf(name, got)
@@ -62,19 +61,11 @@ type rover struct {
 
 func (w *world) rove(kind readerKind, rng *rand.Rand) {
 	a := &rover{reader: w.newReader(kind), rng: rng, cursor: origin, positions: map[string]position{}}
-	oldVisits := rng.IntN(20) // Old nodes refuse what new ones give out, so there is no way back.
 	for n := pick(rng, w.nodes[:]...); ; time.Sleep(10 * time.Millisecond) {
-		if rng.IntN(3) == 0 || n.old.Load() != (oldVisits > 0) {
+		if rng.IntN(3) == 0 {
 			n = pick(rng, w.nodes[:]...)
 		}
-		old := n.old.Load()
-		if old != (oldVisits > 0) && slices.ContainsFunc(w.nodes[:], func(n *node) bool { return n.old.Load() != old }) {
-			continue
-		}
 		a.visit(n)
-		if oldVisits--; !n.old.Load() {
-			oldVisits = 0
-		}
 	}
 }
 

@@ -23,8 +23,7 @@ type record struct {
 	Reads  []*reader
 	Casts  []cast
 
-	Current    moment   // since when every node has had the network file with today's settings
-	Trusted    []int    // the nodes that this file lists as such
+	Trusted    []int    // the nodes that the network file lists as such
 	WithoutUDP []int    // the nodes that end behind a firewall
 	Abandoned  []try    // streams that broke off on purpose
 	Errors     []string // the lines of the nodes' logs that tell of a bug
@@ -55,7 +54,7 @@ type fault struct {
 // life is one process of a node.
 type life struct {
 	Node     int
-	Old      bool // it runs the earlier release
+	Old      bool // it runs the earlier release, which excuses nothing
 	From, To moment
 	Crash    string         // how it ended, unless it was told to and did so cleanly
 	Events   map[string]int // the counts in its last status
@@ -170,7 +169,7 @@ type heardVote struct {
 	ID       string
 	At       moment
 	Unproven bool   `json:",omitempty"` // its signature, signed bytes and ID do not fit
-	Signed   moment // by its time, which an earlier release does not give
+	Signed   moment // by its time
 	Late     bool   `json:",omitempty"`
 }
 
@@ -210,11 +209,6 @@ func (r *record) parted(a, b int, from, to moment) bool {
 		hitA, hitB := slices.Contains(f.Nodes, a), slices.Contains(f.Nodes, b)
 		return f.Sure <= from && to <= f.Lifted && (f.Kind == cut && hitA != hitB || f.Kind == down && (hitA || hitB))
 	})
-}
-
-// old reports whether a node may have run the earlier release in a span.
-func (r *record) old(node int, from, to moment) bool {
-	return slices.ContainsFunc(r.Lives, func(l *life) bool { return l.Node == node && l.Old && l.From <= to && l.To >= from })
 }
 
 // headsBefore returns the heads that a node last showed before a moment, if it has kept that disk until a later one.

@@ -46,7 +46,7 @@ func (n *node) roam(ctx context.Context, rng *rand.Rand) {
 	for pause(ctx, upTo(rng, time.Second)) {
 		s := &stay{Node: n.index, Topic: pick(rng, subnets...), From: forever, To: forever}
 		lasts := upTo(rng, 4*reach)
-		if n.old.Load() || !n.change(2*time.Second, http.MethodPut, s.Topic) {
+		if !n.change(2*time.Second, http.MethodPut, s.Topic) {
 			continue
 		}
 		n.w.edit(func(r *record) { r.Stays = append(r.Stays, s) })
@@ -78,9 +78,7 @@ func (n *node) roam(ctx context.Context, rng *rand.Rand) {
 // postOnSubnets posts about once a second, whether or not the node reads the subnet.
 func (n *node) postOnSubnets(ctx context.Context, rng *rand.Rand) {
 	for pause(ctx, upTo(rng, 2*time.Second)) {
-		if !n.old.Load() {
-			n.postOn(pick(rng, subnets...))
-		}
+		n.postOn(pick(rng, subnets...))
 	}
 }
 
@@ -94,9 +92,7 @@ func (n *node) postOn(topic string) {
 // postUnread posts about every 10 s where nobody reads.
 func (n *node) postUnread(ctx context.Context, rng *rand.Rand) {
 	for pause(ctx, upTo(rng, reach)) {
-		if !n.old.Load() {
-			n.postOn(unread)
-		}
+		n.postOn(unread)
 	}
 }
 

@@ -41,10 +41,8 @@ func (l *life) reads(serial int) bool {
 
 // groupsQuery returns what limits a node's streams to its groups, after another parameter.
 func (n *node) groupsQuery() (query string) {
-	if !n.old.Load() {
-		for _, group := range groupsRead[n.index] {
-			query += fmt.Sprint("&groups=", group)
-		}
+	for _, group := range groupsRead[n.index] {
+		query += fmt.Sprint("&groups=", group)
 	}
 	return query
 }
@@ -90,7 +88,7 @@ func (n *node) cast(c cast) {
 	}
 	var votes [][]byte
 	for i := range c.Count {
-		votes = append(votes, voteData(voter, c.First+i, (c.First+i)%largeEvery == 0 && n.w.current.Load()))
+		votes = append(votes, voteData(voter, c.First+i, (c.First+i)%largeEvery == 0))
 	}
 	c.From = n.w.now()
 	got := n.call(3*time.Second, http.MethodPost, "/v1/votes/batch?"+query.Encode(), encode(map[string]any{"votes": votes}))
@@ -112,26 +110,21 @@ func (w *world) proves(vote message) bool {
 
 // hearVotes reads one stream of votes for a life of the node.
 func (n *node) hearVotes(alive context.Context, l *life) {
-	path := "/v1/events/votes"
-	if !l.Old {
-		path += "?signed=true" + n.groupsQuery()
-		n.w.edit(func(*record) { l.Groups = groupsRead[n.index] })
-	}
+	path := "/v1/events/votes?signed=true" + n.groupsQuery()
+	n.w.edit(func(*record) { l.Groups = groupsRead[n.index] })
 	for name, got := range n.stream(alive, http.MethodGet, path, nil) {
 		switch name {
 		case "open":
 			n.w.edit(func(*record) { l.Listening = n.w.now() })
 		case "vote":
-			v := heardVote{Serial: serialOf(got.message), ID: got.ID, At: n.w.now(), Unproven: !l.Old && !n.w.proves(got.message)}
-			if !l.Old {
-				v.Signed, v.Late = got.Time.Sub(n.w.began), got.Late
-			}
+			v := heardVote{Serial: serialOf(got.message), ID: got.ID, At: n.w.now(), Unproven: !n.w.proves(got.message)}
+			v.Signed, v.Late = got.Time.Sub(n.w.began), got.Late
 			n.w.edit(func(*record) { l.Votes = append(l.Votes, v) })
 		case "missed":
-			if from, err := time.Parse(time.RFC3339, got.From); err == nil { // an earlier release gives no times
-				m := missedVotes{From: from.Sub(n.w.began), To: got.To.Sub(n.w.began), Count: got.Count, Exact: got.Exact}
-				n.w.edit(func(*record) { l.Missed = append(l.Missed, m) })
-			}
+			from, err := time.Parse(time.RFC3339, got.From)
+			must(err)
+			m := missedVotes{From: from.Sub(n.w.began), To: got.To.Sub(n.w.began), Count: got.Count, Exact: got.Exact}
+			n.w.edit(func(*record) { l.Missed = append(l.Missed, m) })
 		}
 	}
 }

@@ -28,7 +28,6 @@ type world struct {
 	serial atomic.Int64 // the number of votes, messages and requests
 
 	shaking atomic.Bool // faults come and go
-	current atomic.Bool // every node has the network file with today's settings
 	proofs  sync.Map    // the votes' signatures that have been verified
 
 	mu  sync.Mutex
@@ -97,9 +96,6 @@ func play(dir string, seed uint64) []byte {
 	if *trustedFlag {
 		w.rec.Trusted = trusted
 	}
-	if w.current.Store(*oldFlag == ""); *oldFlag != "" {
-		w.rec.Current = forever
-	}
 	w.build()
 	for _, n := range w.nodes {
 		w.inflict(down, []int{n.index}, func() {}, func() {}, n.start)
@@ -132,10 +128,7 @@ func play(dir string, seed uint64) []byte {
 		clients.Go(func() { w.publishWide(loaded, rand.New(rand.NewPCG(seed, 2+keyCount))) })
 	}
 
-	if w.shake(*faultsFlag); adopts() {
-		w.adopt()
-		w.shake(*faultsFlag)
-	}
+	w.shake(*faultsFlag)
 	w.edit(func(r *record) { r.Calm = w.now() })
 	w.await(w.allReady)
 	time.Sleep(reach)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/route"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -88,7 +89,7 @@ func TestASlowBystanderIsNoWitnessAgainstAHealthyFirstHop(t *testing.T) {
 }
 
 func TestASlowBystanderCostsTheOthersNothing(t *testing.T) {
-	SkipUnlessLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	for _, c := range []struct {
 		nodes, slow, rate int

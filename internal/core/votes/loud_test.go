@@ -13,6 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
@@ -105,7 +106,7 @@ func TestALoudVoterThatProducesLargeBlocksLosesNothing(t *testing.T) {
 
 // How much is in flight at the fall, and whether it is noticed, depends on where the voter's first hops are.
 func TestAFallToATenthLosesNothingWhereverTheVoterIs(t *testing.T) {
-	votes.SkipUnlessLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	for seed := 2; seed <= 5; seed++ {
 		for _, votes := range [][]string{{"votes.size=1024"}, {"votes.size=300", "votes.rate=2200"}} {
@@ -122,7 +123,7 @@ func TestAFallToATenthLosesNothingWhereverTheVoterIs(t *testing.T) {
 
 // On these seeds the mute peers are the voter's first choices, one after another.
 func TestMuteFirstHopsLoseNothingWhereverTheVoterIs(t *testing.T) {
-	votes.SkipUnlessLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	for _, seed := range []int{11, 14, 18, 25, 29} {
 		setting := fmt.Sprint("seed=", seed)
@@ -137,7 +138,7 @@ func TestMuteFirstHopsLoseNothingWhereverTheVoterIs(t *testing.T) {
 
 // Each case has lost votes on these seeds.
 func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
-	votes.SkipUnlessLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	for _, c := range []struct {
 		name     string
@@ -188,7 +189,7 @@ func TestAFallToATwentiethLosesNothing(t *testing.T) {
 
 // A voter that is far from every relay may refuse casts that its uplink would carry, but it loses none that it accepts.
 func TestNoFallToATwentiethLosesVotes(t *testing.T) {
-	votes.SkipUnlessLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	seeds := []int{9116, 9129, 9152, 9158, 40018, 50099, 50322, 80150}
 	for seed := 9001; seed <= 9096; seed++ {
@@ -317,7 +318,7 @@ func TestAFallToATwentiethLosesNothingOfAProducer(t *testing.T) {
 }
 
 func TestNoMomentOfAFallLosesVotesOfTheOnlyRelayOrOfAProducer(t *testing.T) {
-	votes.SkipUnlessLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	for seed := 890001; seed <= 890016; seed++ {
 		setting, at := fmt.Sprint("seed=", seed), 2*time.Second+time.Duration(seed%8)*370*time.Millisecond
@@ -379,7 +380,7 @@ func onlyRelayPlan(t *testing.T, settings ...string) (p *plan.Plan, voter int) {
 
 // The votes take 41 Mbit/s of the slowest nodes' 50, which is more than the push may use.
 func TestVotesThatFitADownlinkBesideTheBlocksAreDelivered(t *testing.T) {
-	votes.SkipUnlessLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	p, _ := loudPlan(t, "nodes=20", "duration=18s", "drain=10s", "blocks.size=1500000", "votes.rate=4400")
 	for i := range p.Nodes {
@@ -390,7 +391,7 @@ func TestVotesThatFitADownlinkBesideTheBlocksAreDelivered(t *testing.T) {
 
 // The votes take 47 Mbit/s beside the blocks, which take over 4. The slowest nodes have 50.
 func TestVotesThatDoNotFitADownlinkAreCountedAndCostNoBlock(t *testing.T) {
-	votes.SkipUnlessLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	p, _ := loudPlan(t, "nodes=20", "duration=9s", "drain=15s", "blocks.size=1500000", "votes.rate=5000")
 	for i := range p.Nodes {

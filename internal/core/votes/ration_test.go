@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -57,7 +58,7 @@ func (w *world) setCapacity(nodes []*node, votesPerSecond int) {
 func TestTheNetworkFileSetsTheCapacity(t *testing.T) {
 	t.Parallel()
 	capacities := []int{network.MinVoteCapacity}
-	if *long {
+	if longtest.Enabled() {
 		capacities = append(capacities, network.MaxVoteCapacity)
 	}
 	for _, set := range capacities {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -81,7 +82,7 @@ func TestTheWindowThatANodeFetchesAtItsStartDoesNotWaitForBlocks(t *testing.T) {
 }
 
 func TestANodeThatRestartsInAStormOnFifteenMbitGetsItsWindow(t *testing.T) {
-	SkipUnlessLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	for _, nodes := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {

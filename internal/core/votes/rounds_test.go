@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 )
 
 // round has a voter cast many votes at once, as consensus does. It returns them, and all must be accepted.
@@ -21,7 +23,7 @@ func (n *node) round(votes, size int) (cast []string) {
 }
 
 func TestRoundsOfVotesReachANodeWhoseDownlinkHasRoomForThem(t *testing.T) {
-	SkipUnlessLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	for _, c := range []struct {
 		votes, size int

@@ -3,13 +3,13 @@ package votes_test
 import (
 	"testing"
 
-	"github.com/larkcast/larkcast/internal/core/votes"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 )
 
 // The load needs about three quarters of the mean link.
 func TestJammedSharedLinksBreakNoPromise(t *testing.T) {
-	votes.SkipUnlessLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	runLoud(t, planOf(t, "shared-links", "nodes=400", "duration=18s", "shared_link.mbit=550", "shared_link.packets=8000"), false)
 }

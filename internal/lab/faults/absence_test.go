@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/footprint"
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -25,7 +26,7 @@ func reference(nodes int, duration time.Duration) *scenario.Scenario {
 
 // hours returns a network for runs of hours: the reference's blocks with -huge, else few small ones.
 func hours(duration time.Duration) *scenario.Scenario {
-	if *huge {
+	if longtest.Huge() {
 		return reference(20, duration)
 	}
 	s := reference(6, duration)
@@ -97,7 +98,7 @@ func TestANodeAwayForTwoHoursGetsAGapAndResumesFromACheckpoint(t *testing.T) {
 
 // Retention keeps 90 minutes, so a network is in its steady state from then on.
 func TestDiskMemoryAndCatchUpStayFlatOverThreeHoursOfChurn(t *testing.T) {
-	if !*huge {
+	if !longtest.Huge() {
 		t.Skip("needs -huge")
 	}
 	s := reference(40, 3*time.Hour+time.Minute)

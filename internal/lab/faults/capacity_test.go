@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -18,7 +19,7 @@ import (
 
 // The blocks are 15% over the mean of the chain, whose sizes are random.
 func TestANodeOnDSLThatRestartsOnTheFastChainIsInTime(t *testing.T) {
-	onlyIfLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	knownbug.Expect(t, `on "dsl" lacked block`)
 	s := must(scenario.Load("../../../scenarios/fast-chain.toml"))
@@ -31,7 +32,7 @@ func TestANodeOnDSLThatRestartsOnTheFastChainIsInTime(t *testing.T) {
 }
 
 func TestNodesThatShareASlowMachineAreInTimeAfterItsRestart(t *testing.T) {
-	onlyIfLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	knownbug.Expect(t, "in reach")
 	keeps(t, restartOnASlowMachine(t), 2)
@@ -48,7 +49,7 @@ func restartOnASlowMachine(t *testing.T, more ...plan.Fault) *faults.Outcome {
 
 // One of the nodes that return has a block that never left it, and gets a turn about once a second.
 func TestAStarvedSoleHolderGetsItsBlockOutBeforeAnyStartGivesUp(t *testing.T) {
-	onlyIfLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	const producer = 29 // of the block at 0 s
 	o := restartOnASlowMachine(t, plan.Fault{Kind: scenario.Partition, For: 2 * time.Second, Nodes: []int{producer}})

@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/footprint"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
@@ -83,7 +84,7 @@ func outOfTables(m wire.Message) wire.Message {
 func TestTrustedNodesServeTheirCallersThroughAFlood(t *testing.T) {
 	t.Parallel()
 	s, workers := reference(24, 12*time.Second), 1
-	if *huge {
+	if longtest.Huge() {
 		s.Nodes, workers = 4000, 0
 	}
 	s.Trusted, s.Blocks.Size, s.Blocks.Producers = 2, scenario.Sizes{Min: 20_000, Max: 20_000}, 2

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
@@ -26,7 +27,7 @@ func returnToTheFastChain(t testing.TB, homes int, leave, back, end time.Duratio
 
 // Their missed blocks fill their downlinks for as long as the votes last.
 func TestNodesOnDSLThatRestartUnderTheFastChainGetTheirVotes(t *testing.T) {
-	onlyIfLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	_, o, _ := returnToTheFastChain(t, 8, 4*time.Second, 16*time.Second, 32*time.Second)
 	t.Logf("the worst node got %.4f%% of its votes", 100*o.Votes.WorstNode)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/footprint"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -34,7 +35,7 @@ type siege struct {
 // blocks are published, one every 3 s from the start.
 func newSiege(duration time.Duration, blocks int) *siege {
 	nodes, size := 40, 70_000
-	if *huge {
+	if longtest.Huge() {
 		nodes, size = 100, 300_000
 	}
 	s := reference(nodes, duration)
@@ -155,10 +156,10 @@ func caughtUp(t *testing.T, o *faults.Outcome, since time.Duration, nodes ...int
 // With -huge the flood lasts for as long as blocks are kept.
 func TestAFloodOfRequestsForOldBlocksBreaksNoPromise(t *testing.T) {
 	t.Parallel()
-	onlyIfLong(t)
+	longtest.Only(t)
 	const old = 150 * time.Second
 	duration, every := 6*time.Minute, 250*time.Millisecond
-	if *huge {
+	if longtest.Huge() {
 		duration, every = 89*time.Minute, time.Second
 	}
 	for name, attack := range map[string]func(*siege){
@@ -180,11 +181,11 @@ func TestAFloodOfRequestsForOldBlocksBreaksNoPromise(t *testing.T) {
 // upload holds all the same, and a joiner from another subnet is not kept waiting.
 func TestFreshIdentitiesFromEightSubnetsBreakNoPromise(t *testing.T) {
 	t.Parallel()
-	onlyIfLong(t)
+	longtest.Only(t)
 	const waves, stay, subnets = 10, 12 * time.Second, 8
 	for _, identities := range []int{80, 800} {
 		t.Run(fmt.Sprint(identities), func(t *testing.T) {
-			if t.Parallel(); identities > 80 && !*huge {
+			if t.Parallel(); identities > 80 && !longtest.Huge() {
 				t.Skip("needs -huge")
 			}
 			const begin, at = time.Minute, time.Minute + (waves-2)*stay
@@ -213,7 +214,7 @@ func TestFreshIdentitiesFromEightSubnetsBreakNoPromise(t *testing.T) {
 // The flood has used up what is free for all before the honest nodes begin to ask.
 func TestNodesCatchUpAmidAFloodOfRequests(t *testing.T) {
 	t.Parallel()
-	onlyIfLong(t)
+	longtest.Only(t)
 	const at, duration = 5 * time.Minute, 8 * time.Minute
 	for name, behind := range map[string]func(*siege) []int{
 		"a joiner": func(s *siege) []int { return []int{addJoiner(s.Plan, "cable", at)} },
@@ -253,7 +254,7 @@ func TestNodesCatchUpAmidAFloodOfRequests(t *testing.T) {
 }
 
 func TestANodeAwayFor59MinutesCatchesUpAmidAFloodOfRequests(t *testing.T) {
-	onlyIfLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	const away = 59 * time.Minute
 	s := newSiege(away+5*time.Minute, 20)

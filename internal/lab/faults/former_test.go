@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
@@ -83,7 +84,7 @@ func TestAConfirmedBlockOfARemovedProducerLeavesItsPartition(t *testing.T) {
 
 // TestTheReachOfARemovedProducersBlock checks at larger sizes that a key without accomplices gains nothing, and logs the reach.
 func TestTheReachOfARemovedProducersBlock(t *testing.T) {
-	if !*huge {
+	if !longtest.Huge() {
 		t.Skip("needs -huge")
 	}
 	for _, r := range []removal{

@@ -11,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/footprint"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
@@ -96,7 +97,7 @@ func (a attacked) sign(n *sim.Node, own *plan.Node, seq uint64) block.Header {
 // openNetwork has 100 nodes and the reference's blocks with -huge, else few nodes and smaller blocks.
 func openNetwork() *plan.Plan {
 	s := reference(100, 30*time.Second)
-	if !*huge {
+	if !longtest.Huge() {
 		s = reference(12, 12*time.Second)
 		s.Blocks.Size = scenario.Sizes{Min: 100_000, Max: 100_000}
 	}
@@ -219,7 +220,7 @@ func TestTheChainsControlTrafficIsSmall(t *testing.T) {
 }
 
 func TestEveryoneEndsWholeAfterTheOutagesScenario(t *testing.T) {
-	if !*huge {
+	if !longtest.Huge() {
 		t.Skip("needs -huge")
 	}
 	s := must(scenario.Load("../../../scenarios/outages.toml"))

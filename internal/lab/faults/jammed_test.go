@@ -4,13 +4,14 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
 
 // The load needs about three quarters of each shared link.
 func TestLinksThatJamJustAfterTheirNodesHaveJoinedLoseNoVotes(t *testing.T) {
-	onlyIfLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	for _, seed := range []string{"seed=1", "seed=2", "seed=3"} {
 		t.Run(seed, func(t *testing.T) {

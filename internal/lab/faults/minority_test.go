@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -23,7 +24,7 @@ func TestNoNodeBecomesReadyWithoutMostOfTheNetwork(t *testing.T) {
 		for _, after := range []time.Duration{0, 3 * time.Second, 40 * time.Second} {
 			t.Run(fmt.Sprintf("%d of %d after %v", c.side, c.nodes, after), func(t *testing.T) {
 				if c.nodes > 100 {
-					onlyIfLong(t)
+					longtest.Only(t)
 				}
 				t.Parallel()
 				const cut = 2 * time.Second

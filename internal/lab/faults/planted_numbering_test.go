@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/sim"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/stream"
@@ -15,7 +16,7 @@ import (
 // Each bug is looked for in the random schedules in which a key moves. The one that catches it must pass without it.
 func TestMovingKeysCatchPlantedBugs(t *testing.T) {
 	t.Parallel()
-	onlyIfLong(t)
+	longtest.Only(t)
 	const tries = 400
 	for _, bug := range []struct {
 		name  string

@@ -11,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -56,7 +57,7 @@ var plantedBugs = []struct {
 
 func TestTheScheduleSuiteCatchesPlantedBugs(t *testing.T) {
 	t.Parallel()
-	onlyIfLong(t)
+	longtest.Only(t)
 	const tries = 60
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
@@ -17,7 +18,7 @@ func TestBlocksAreConfirmedInTimeWhileOnlyThreePeersCanSave(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			if seed > 0 {
-				onlyIfLong(t)
+				longtest.Only(t)
 			}
 			t.Parallel()
 			s := reference(60, 30*time.Second)

@@ -11,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
@@ -40,7 +41,7 @@ func riders(subnets int, seed uint64) *siege {
 // Each of them is pushed a copy.
 func TestMembersThatRelayNothingDoNotRaiseTheRunsMean(t *testing.T) {
 	t.Parallel()
-	onlyIfLong(t)
+	longtest.Only(t)
 	for _, subnets := range []int{59, 60} {
 		t.Run(fmt.Sprint(subnets), func(t *testing.T) {
 			t.Parallel()
@@ -53,7 +54,7 @@ func TestMembersThatRelayNothingDoNotRaiseTheRunsMean(t *testing.T) {
 
 // The push leaves the honest nodes behind NAT short, and an even share of the budget for repair does not make that up.
 func TestMembersThatRelayNothingDoNotStarveThoseThatWork(t *testing.T) {
-	if !*huge && os.Getenv(knownbug.Show) == "" {
+	if !longtest.Huge() && os.Getenv(knownbug.Show) == "" {
 		t.Skip("needs -huge")
 	}
 	// The idle members take the first copies of a block from its only holder.

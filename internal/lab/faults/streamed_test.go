@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
@@ -27,7 +28,7 @@ func largeStreamed(t *testing.T, seed uint64) *faults.Outcome {
 
 func TestLargeStreamedBlocksDoNotMakeAPlainOneLate(t *testing.T) {
 	t.Parallel()
-	onlyIfLong(t)
+	longtest.Only(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(1+seed), func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 )
 
 // someFail marks a bug that fails some of several runs, where any change of timing changes which.
@@ -72,7 +73,7 @@ var (
 )
 
 func TestOpenCauses(t *testing.T) {
-	onlyIfLong(t)
+	longtest.Only(t)
 	for _, cause := range openCauses {
 		t.Run(cause.name, func(t *testing.T) {
 			t.Parallel()
@@ -86,7 +87,7 @@ func TestOpenCauses(t *testing.T) {
 
 // Random faults meet this once in thousands of schedules, and timing decides whether those fail. So one of them runs with its faults put off by small steps.
 func TestRelaysKeepTheMeanThoughMostMembersHaveJustDied(t *testing.T) {
-	onlyIfLong(t)
+	longtest.Only(t)
 	var names []string
 	for step := range 72 {
 		names = append(names, fmt.Sprintf("181002872+%dms", 37*step/3))

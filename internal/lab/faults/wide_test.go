@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 )
 
 // onTheUsualLinks runs a schedule with wide blocks, whose links the sweep with -wide would raise.
@@ -19,7 +20,7 @@ func onTheUsualLinks(t *testing.T, name string) []check.Violation {
 
 // All nodes pull a wide block at once, and the fastest holders run out of budget.
 func TestHoldersThatAreOutOfBudgetMakeNoWideBlockLate(t *testing.T) {
-	onlyIfLong(t)
+	longtest.Only(t)
 	for _, name := range []string{"9507", "9526"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -32,6 +33,6 @@ func TestHoldersThatAreOutOfBudgetMakeNoWideBlockLate(t *testing.T) {
 
 // A producer with 20 Mbit/s needs about all of the 10 s for one copy: see journal/late-arrivals.md.
 func TestWideBlocksOnTheUsualLinksAreInTime(t *testing.T) {
-	onlyIfLong(t)
+	longtest.Only(t)
 	someFail(t, []string{"9508"}, isSlow, onTheUsualLinks)
 }

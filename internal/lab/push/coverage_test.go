@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -37,7 +38,7 @@ func TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce(t *testing.T) {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
 			if nodes > 130 {
-				costly(t)
+				longtest.Only(t)
 			}
 			origins := some(nodes)
 			trial := trial(t, nodes, true, "beta=1", "blocks.size=[1,60000]", "blocks.interval=100ms", fmt.Sprintf("duration=%dms", 100*origins))
@@ -123,7 +124,7 @@ func TestWithNoReroutingAndNoPullLosingAnyOneDelegateCutsOffNobody(t *testing.T)
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			if c.nodes > 40 {
-				costly(t)
+				longtest.Only(t)
 			}
 			interval := max(200, 8000/c.nodes)
 			trial := trial(t, c.nodes, true, "blocks.size="+c.size, "blocks.producers=1", fmt.Sprint("seed=", c.seed),

@@ -11,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/footprint"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
@@ -60,7 +61,7 @@ func runMeasured(t *testing.T, trial *faults.Trial, hostile map[int]bool) (o *fa
 
 func TestDelegatesThatBoastAndSwallowLoseTheirWork(t *testing.T) {
 	t.Parallel()
-	costly(t)
+	longtest.Only(t)
 	const blocks = 24
 	trial := trial(t, 150, false, "blocks.size=600000", "blocks.producers=2", "blocks.interval=2s", "duration=48s")
 	mute := turn(trial, scenario.Mute, 5)
@@ -165,7 +166,7 @@ func reinject(t *testing.T, delays ...time.Duration) *faults.Outcome {
 
 func TestInflatedHeightsBreakNoPromiseAndReplaysCostNoUpload(t *testing.T) {
 	t.Parallel()
-	costly(t)
+	longtest.Only(t)
 	calm, inflated := reinject(t), reinject(t, 0)
 	if inflated.Upload.Mean > calm.Upload.Mean*1.2 {
 		t.Errorf("inflated heights raised the upload from %.2f to %.2f", calm.Upload.Mean, inflated.Upload.Mean)
@@ -188,7 +189,7 @@ func (s *spy) flood(run []wire.Message) {
 // A tenth of the nodes ask every peer for each stripe that arrives, and never admit to having enough.
 func TestAFloodOfRequestsForLiveStripesBreaksNoPromise(t *testing.T) {
 	t.Parallel()
-	costly(t)
+	longtest.Only(t)
 	trial := trial(t, 150, false, "blocks.size=600000", "duration=12s", "drain=10s")
 	hostile := turn(trial, scenario.Mute, 10)
 	spies := spyOn(trial)
@@ -267,7 +268,7 @@ func TestFalseShredsWithNoProofSpoilNoRebuild(t *testing.T) {
 // A tenth of the nodes boast, so as to be asked to measure, and say that every train crawled.
 func TestFalseMeasurementsThrottleFewUplinks(t *testing.T) {
 	t.Parallel()
-	costly(t)
+	longtest.Only(t)
 	trial := trial(t, 100, false, "blocks.size=300000", "warmup=20s", "duration=12s")
 	liars := turn(trial, scenario.Mute, 10)
 	trial.Alter(func(node int, _ *peer.Peer, m wire.Message) wire.Message {

@@ -8,13 +8,14 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/classic"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
 )
 
 func TestNodesLearnTheirUplinksWhateverTheyAreTold(t *testing.T) {
-	costly(t)
+	longtest.Only(t)
 	t.Parallel()
 	if mistaken := learnUplinks(t); len(mistaken) > 1 {
 		t.Error(mistaken)

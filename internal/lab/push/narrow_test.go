@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
@@ -40,7 +41,7 @@ func TestLiveBlocksThatShareASlowDownlinkComeBeforeCatchUp(t *testing.T) {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			if i > 0 {
-				costly(t)
+				longtest.Only(t)
 			}
 			trial := narrow(t, c.seed, 20*time.Second, "blocks.size=3000000", "blocks.interval=500ms", "duration=10s", "drain=75s")
 			slots := trial.Plan.Slots
@@ -59,7 +60,7 @@ func TestBlocksFromJustBeforeARestartDoNotHoldUpLiveOnes(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if seed > 1 {
-				costly(t)
+				longtest.Only(t)
 			}
 			trial := narrow(t, seed, 10*time.Second, "blocks.interval=170ms", "duration=25s", "drain=60s")
 			for i := range trial.Plan.Classes {

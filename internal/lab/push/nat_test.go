@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -61,7 +62,7 @@ func TestMembersBehindNATCarryTheirShareOfThePush(t *testing.T) {
 // A block of a few stripes comes to few of the reachable nodes, however many there are.
 func TestTinyBlocksKeepTheRelaysMeanInALargeNeighbourhood(t *testing.T) {
 	t.Parallel()
-	costly(t)
+	longtest.Only(t)
 	runClean(t, mostlyNAT(t, "nodes=600", "blocks.size=[5000,20000]", "blocks.interval=200ms"))
 }
 

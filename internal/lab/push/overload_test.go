@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
@@ -126,7 +127,7 @@ func TestOverloadReachesTheCallerAndTheLinksStayFull(t *testing.T) {
 	for i, seed := range []string{"seed=1", "seed=2"} {
 		t.Run(seed, func(t *testing.T) {
 			if i > 0 {
-				costly(t)
+				longtest.Only(t)
 			}
 			overload(t, seed)
 		})

@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -125,7 +126,7 @@ func TestThePromisesHoldAgainTenSecondsAfterALinkFaultEnds(t *testing.T) {
 			t.Run(fmt.Sprint(name, ",seed=", seed), func(t *testing.T) {
 				t.Parallel()
 				if seed > 1 {
-					costly(t)
+					longtest.Only(t)
 				}
 				const apart = 12 * time.Second
 				end := 4*apart + c.last

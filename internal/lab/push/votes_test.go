@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -13,7 +14,7 @@ import (
 // A tenth of the nodes hand each vote, as soon as they see it, to many peers, with the whole ID space as its subtree.
 func TestVotesHandedOnWithInflatedHeightsBreakNoPromise(t *testing.T) {
 	t.Parallel()
-	costly(t)
+	longtest.Only(t)
 	const peers = 30
 	// Any node keeps votes for 20 s, so until then only what it holds beyond an honest run is due to the attack.
 	t.Run("while the votes are kept", func(t *testing.T) {

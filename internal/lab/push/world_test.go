@@ -1,7 +1,6 @@
 package push
 
 import (
-	"flag"
 	"fmt"
 	"math"
 	"testing"
@@ -18,16 +17,6 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
-
-var long = flag.Bool("long", false, "also run the largest networks and the further seeds")
-
-// costly skips a test unless -long is given.
-func costly(t *testing.T) {
-	t.Helper()
-	if !*long {
-		t.Skip("needs -long")
-	}
-}
 
 // trial returns the reference network at a size, without votes or churn.
 func trial(t *testing.T, nodes int, lossless bool, settings ...string) *faults.Trial {

@@ -143,9 +143,11 @@ func TestPeersAreToldWhichTransactionsCameByTheTopic(t *testing.T) {
 	_, err := cometbft.JudgeTransactions(node, e.ctx, []larkcast.Message{{Data: []byte("posted")}})
 	must(t, err)
 	must(t, node.Comet().Mempool().CheckTx([]byte("own"), nil, mempool.TxInfo{}))
+	from.send(cometbft.PostField, "relayed")
+	from.send("", "plain")
 	from.send(cometbft.Stamp(1)+cometbft.PostField, "stamped")
-	stamp := cometbft.Stamp(1)
-	to.expect(cometbft.Stamp(0)+cometbft.PostField+"posted", stamp+"own", stamp+cometbft.PostField+"stamped")
+	stamp, post := cometbft.Stamp(1), cometbft.Stamp(0)+cometbft.PostField
+	to.expect(post+"posted", stamp+"own", post+"relayed", stamp+"plain", stamp+cometbft.PostField+"stamped")
 }
 
 func submit(t *testing.T, node *cometbft.Node, tx string) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -118,6 +119,12 @@ func TestScaleDown_BootstrapNodesCountThoughLeaversFillTheMemory(t *testing.T) {
 	t.Parallel()
 	forgottenAmongLeavers(t, 3)
 	forgottenAmongLeavers(t, 2)
+}
+
+// dfdd41a6 stores such a memory, since it keeps no place for live peers.
+func TestScaleDown_AStoredMemoryOfOnlyLeaversNeedsNoOperator(t *testing.T) {
+	knownbug.Expect(t, "beside three ready peers")
+	forgottenAmongLeavers(t, 1)
 }
 
 func TestScaleDown_OtherPeersCountThoughLeaversFillTheMemory(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/storage/position"
@@ -83,6 +84,7 @@ func TestAMinorityMakesNoGapOfABlockThatNeverLeftItsProducer(t *testing.T) {
 }
 
 func TestMostContactsAndOneTrustedNodeMakeNoGapOfABlockThatNeverLeftItsProducer(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := newWorld(t, 8, 1)
 	w.trust(w.nodes[1], w.nodes[5], w.nodes[6])

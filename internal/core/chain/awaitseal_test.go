@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -317,6 +318,7 @@ func TestARecordThatComesWhileSealsAreAwaitedIsKeptAfterwards(t *testing.T) {
 
 // The seal comes while the joiner fetches the key's blocks as those of a producer.
 func TestAJoinerGetsALongHistoryWheneverItLearnsOfTheSeal(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, after := range []time.Duration{0, 20 * time.Millisecond, 2 * time.Second} {
 		a := newAgreeing(t)

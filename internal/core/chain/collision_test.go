@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -69,6 +70,7 @@ func lookalikes(key ident.Key, prev ident.Hash) (one, other []byte) {
 }
 
 func TestAReaderGetsASiblingThatLooksLikeOneThatItHasHad(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, count := range []int{1, 3, 4, 5, 9, 20} {
 		w := relayWorld(t)

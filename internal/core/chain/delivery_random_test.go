@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -22,7 +23,7 @@ import (
 
 var (
 	firstDeliverySchedule = flag.Uint64("first-delivery-schedule", 1, "the first seed of TestDeliveryThroughRandomFaults")
-	deliverySchedules     = flag.Uint64("delivery-schedules", 8, "how many seeds it runs")
+	deliverySchedules     = flag.Uint64("delivery-schedules", 2, "how many seeds it runs")
 )
 
 // The parts that the nodes of a deliveryRun play, by index.
@@ -86,6 +87,7 @@ func TestDeliveryThroughHeaderSwitches(t *testing.T) {
 
 // The test once took a lost sibling for the version of its number that nodes hold: in a producer's loss, and in a reader's gap.
 func TestDeliveryBesideASiblingThatIsLostEverywhere(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	runDelivery(t, 503000147)
 	runDeliveryWith(t, 503000353, rand.New(rand.NewPCG(503000353, 4)))

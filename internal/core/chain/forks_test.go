@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -141,6 +142,7 @@ func (n *node) slowBranch(after *block.Header, count int) (headers []*block.Head
 }
 
 func TestEveryVersionWithinTheCapSpreadsUnasked(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, fork := range forkShapes {
 		t.Run(name, func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/bulk/spread"
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -101,6 +102,7 @@ func TestANodeCatchesUpAtOnceOnAProducerAtItsLimit(t *testing.T) {
 }
 
 func TestOneKeyWithinItsRateCannotFillTheDiskAndItsShareIsFreeOnceItsBlocksExpire(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const capacity = 12 << 20
 	w, greedy, others := greedyWorld(t, 100)

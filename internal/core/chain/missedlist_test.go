@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
@@ -111,6 +112,7 @@ func TestANodeThatRemovesAKeyLongBeforeTheOthersNamesWhatTheyConfirm(t *testing.
 }
 
 func TestABlockWhoseHoldersReturnAfterItsKeyIsSealedIsNamed(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	wantLoudAndMended(t, func(t *testing.T) (*world, []*node, *block.Header) {
 		w, last := partedWorld(t, 24, 1)

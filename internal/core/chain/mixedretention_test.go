@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 // A network changes its retention node by node, so a reader comes back among peers with either window.
 func TestNodesWithDifferentWindowsKeepTheShorter(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const long, away, peers = 10 * window, 5 * window, 5
 	for longPeers := range peers + 1 {

@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 )
 
 func TestABareMajorityShowsAmongMoreContactsThanOneCensusAsks(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const peers = 139
 	w := idleWorld(t, peers+1, 1)

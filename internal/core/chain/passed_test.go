@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -219,6 +220,7 @@ func TestAStartWaitsForABodyThatItAccepts(t *testing.T) {
 }
 
 func TestABodyThatIsLostEverywhereHoldsUpNoStartAndNoRead(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w, bad, idle := passedWorld(t, 40, 2)
 	for _, n := range w.keepersOf(bad) {

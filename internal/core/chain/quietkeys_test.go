@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
@@ -78,6 +79,7 @@ func (n *node) wantsRoomAndKeeps(last *block.Header) {
 
 // The disk has shrunk, so that the store stays short until every key has had its turn.
 func TestAFullNodeMakesRoomFromMoreQuietKeysThanItAsksAboutAtOnce(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const keys = 40
 	w := newWorld(t, keys+1, keys)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -43,6 +44,7 @@ func TestAnArchiveIsFetchedOnlyALittleAheadOfAStream(t *testing.T) {
 }
 
 func TestAStreamOfAnArchiveLeavesRoomForLiveBlocks(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for producers := 1; producers <= 2; producers++ {
 		w, n, old := deepArchive(t, producers, 50)

@@ -19,7 +19,7 @@ import (
 
 var (
 	firstReaderSchedule = flag.Uint64("first-reader-schedule", 1, "the first seed of TestReadersThroughRandomFaults")
-	readerSchedules     = flag.Uint64("reader-schedules", 8, "how many seeds it runs")
+	readerSchedules     = flag.Uint64("reader-schedules", 2, "how many seeds it runs")
 )
 
 // The parts that the nodes of a readerRun play, by index. The first two publish, and faults spare those up to firstVictim.

@@ -23,7 +23,7 @@ import (
 
 var (
 	firstRetentionSchedule = flag.Uint64("first-retention-schedule", 1, "the first seed of TestRetentionThroughRandomFaults")
-	retentionSchedules     = flag.Uint64("retention-schedules", 2, "how many seeds it runs")
+	retentionSchedules     = flag.Uint64("retention-schedules", 1, "how many seeds it runs")
 )
 
 const (

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -36,6 +37,7 @@ func returnBeside(t *testing.T, archives int, consumer bool) (w *world, n *node)
 }
 
 func TestReturnerGetsThroughAnArchive(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, archives := range []int{1, 4} {
 		for _, reader := range []string{"none", "stream", "consumer"} {
@@ -66,6 +68,7 @@ func TestReturnerGetsThroughAnArchive(t *testing.T) {
 }
 
 func TestReturnerFetchesItsConsumersSibling(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, seq := range []uint64{3, 5} {
 		for _, acked := range []bool{false, true} {
@@ -111,6 +114,7 @@ func readBodies(t *testing.T, f *stream.Follower, read uint64) uint64 {
 }
 
 func TestConsumer_ExpiredVersionsAreFetchedFromAnArchive(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ cut, far, acked, failover bool }{
 		"after a cut":                 {cut: true, acked: true},

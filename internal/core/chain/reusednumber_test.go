@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -51,6 +52,7 @@ func reusedAcrossAPartition(t *testing.T, busy, joined bool) (*world, *node, str
 }
 
 func TestAConsumerKeepsAWholeBranchOfExpiredNumbersThoughItsApplicationIsAway(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, joined := range []bool{false, true} {
 		w, n, before, siblings := reusedAcrossAPartition(t, false, joined)
@@ -62,6 +64,7 @@ func TestAConsumerKeepsAWholeBranchOfExpiredNumbersThoughItsApplicationIsAway(t 
 }
 
 func TestABlockOfANumberThatHasExpiredOnTheOtherSideOfAPartitionReachesItsReaders(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ busy, joined bool }{
 		"the key is idle": {}, "the key is busy": {busy: true}, "on a node that joined later": {joined: true}, "both": {true, true},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -142,6 +143,7 @@ func (n *node) ackAll(producer ident.Key) uint64 {
 }
 
 func TestRoomThatAConsumerFreesGoesToTheBlocksThatItWaitsFor(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for delay := range 4 {
 		w := newWorld(t, 5, 1)

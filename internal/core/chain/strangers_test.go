@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -140,6 +141,7 @@ func TestStrangersDoNotUseUpTheBudgetForAContactsAnswers(t *testing.T) {
 }
 
 func TestFalseHeadsOfManyProducersDoNotStopAStart(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const producers, strangers = 300, 10
 	w := withStrangers(t, 5, strangers)

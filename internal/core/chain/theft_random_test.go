@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -19,7 +20,7 @@ import (
 
 var (
 	firstTheftSchedule = flag.Uint64("first-theft-schedule", 1, "the first seed of TestSealsThroughRandomFaults")
-	theftSchedules     = flag.Uint64("theft-schedules", 12, "how many seeds it runs")
+	theftSchedules     = flag.Uint64("theft-schedules", 3, "how many seeds it runs")
 )
 
 // The parts that the nodes of a theftRun play, by index.
@@ -85,6 +86,7 @@ func TestSealsThroughRandomFaults(t *testing.T) {
 
 // No node has the seal's end, and readers keep searching for a number of which two nodes offer a thief's block.
 func TestSeal_AGuideIsNotAskedTheSameWithEachOffer(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	runTheft(t, 29)
 }

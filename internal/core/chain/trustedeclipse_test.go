@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -109,6 +110,7 @@ func agingAll(m wire.Message) wire.Message {
 }
 
 func TestAPartyWithAllContactsMakesNoNodeReadyEarlyOrSkipABlock(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, lie := range map[string]alteration{
 		"names nothing": namingNothing,
@@ -217,6 +219,7 @@ func claimingMore(producer *node) alteration {
 }
 
 func TestAHostileTrustedNodeKeepsNoNodeUnready(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, reconnects := range []bool{false, true} {
 		for _, busy := range []bool{false, true} {
@@ -345,6 +348,7 @@ func TestAPartyKeepsNoNodeUnreadyWithBlocksThatMostTrustedNodesDeny(t *testing.T
 }
 
 func TestACrowdThatTakesEveryRequestMakesNoNodeReadyEarly(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, how := range []string{"no headers", "no bodies", "a trickle"} {
 		t.Run(how, func(t *testing.T) {

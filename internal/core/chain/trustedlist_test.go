@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/trust"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -97,6 +98,7 @@ func withBothReleases(t *testing.T, test func(*testing.T, *agreeing)) {
 }
 
 func TestTrustedList_KeepsKeysWithBlocks(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		later   network.Members
@@ -247,6 +249,7 @@ func timeRestarts(t *testing.T, former int) (took []time.Duration) {
 }
 
 func TestTrustedList_RestartsFetchOnlyWhatDiffers(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const roundTrips = 10 * 2 * oneWay // which are a second at 100 ms
 	usual := timeRestarts(t, 0)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -47,6 +48,7 @@ func (n *node) stays(ready bool, d time.Duration) {
 var judgeDelays = []time.Duration{0, 50 * time.Millisecond, 1500 * time.Millisecond}
 
 func TestAGrowingRunOfRejectedBlocksHoldsUpNeitherARunningNodeNorAStart(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, delay := range judgeDelays {
 		for _, remembers := range []bool{true, false} {
@@ -78,6 +80,7 @@ func TestAGrowingRunOfRejectedBlocksHoldsUpNeitherARunningNodeNorAStart(t *testi
 }
 
 func TestAStartWaitsForASlowJudgeToAcceptABlockAmongRejectedOnes(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, delay := range judgeDelays {
 		for _, before := range []int{0, 100, 200, 299} {

@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/publish"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -98,12 +99,14 @@ func replaceAtSites(t *testing.T, sites int) *world {
 }
 
 func TestEveryReplacementThatIsConfirmedBehindASentryIsHandedOver(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	replaceAtSites(t, 4)
 	replaceAtSites(t, 15)
 }
 
 func TestEveryReplacementOfAKeyAtSixteenSitesIsHandedOver(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	knownbug.Expect(t, "every node has every version")
 	replaceAtSites(t, 16)
@@ -137,6 +140,7 @@ func TestTheStatusNamesANumberWhoseVersionsAreLeftOutUntilItExpires(t *testing.T
 
 // Each site signs all the replacements that it is allowed. With 16 listed, every site can have its own confirmed.
 func TestEveryReplacementOfAKeyAtSixteenSitesIsHandedOverWhereTrustedNodesAreListed(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const sites = 16
 	for _, trusted := range []int{5, sites} {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -51,6 +52,7 @@ func (n *node) lackingNow(p store.Position) (why chain.Absence) {
 }
 
 func TestReadingAVersionBeyondTheCapFetchesIt(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, arrange := range map[string]func(w *world, reader *node, h *block.Header){
 		"plainly":               func(*world, *node, *block.Header) {},
@@ -85,6 +87,7 @@ func TestReadingAVersionBeyondTheCapFetchesIt(t *testing.T) {
 }
 
 func TestAReadOfAVersionThatNobodySuppliesEndsAndALaterOneAsksAgain(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, fail := range map[string]func(w *world){
 		"its holder is cut off": func(w *world) { w.isolate(1) },

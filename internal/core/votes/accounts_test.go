@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -197,6 +198,7 @@ func rejectAndLose(t *testing.T, groups ...byte) {
 }
 
 func TestOverload_CatchingUpIsNone(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := newWorld(t, 5, 0, func(w *world) { w.network.VoteCapacity = 1000 })
 	n := w.nodes[4]

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -62,6 +63,7 @@ func anchorAt(holder *node, narrow []*node) {
 
 // Several such members are each other's holders, so none of them lacks one.
 func TestBridge_JoinsMembersThatReachOnlyNarrowPeers(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, members := range []int{1, 2, 6} {
 		w, fast, slow, apart := tieredWorld(t, members, 100*mbit)
@@ -103,6 +105,7 @@ func TestBridge_CanBeBehindNAT(t *testing.T) {
 }
 
 func TestBridge_CastsAreRefusedIfNoPeerHasRoom(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w, fast, _, apart := tieredWorld(t, 1, mbit/4)
 	w.vote(fast, 400, Window)
@@ -136,6 +139,7 @@ func TestBridge_UnreadyMembersGetOne(t *testing.T) {
 
 // A bridge gives a member 3 Mbit/s, and the votes take 9. Two peers answer the first call for one.
 func TestBridge_AMemberThatFallsBehindGetsMore(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w, fast, slow, apart := tieredWorld(t, 1, 100*mbit)
 	anchorAt(fast[0], slow)
@@ -154,12 +158,14 @@ func TestBridge_AMemberThatFallsBehindGetsMore(t *testing.T) {
 }
 
 func TestBridge_MembersWithoutOneLoseNothingUntold(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	loseWithoutABridge(t, 2, false)
 }
 
 // Each side has enough holders, and half of the narrow nodes name one of each.
 func TestBridge_EqualSidesWithoutOneLoseNothingUntold(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, "no report covers")
 	loseWithoutABridge(t, 6, true)
 }
@@ -187,6 +193,7 @@ func loseWithoutABridge(t *testing.T, members int, split bool) {
 }
 
 func TestHolders_ASlowDownlinkStaysNarrow(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, harm := range map[string]func(w *world, fast []*node){
 		"lost packets": func(w *world, _ []*node) { w.Loss = 0.2 },
@@ -231,6 +238,7 @@ func TestHolders_ASlowDownlinkStaysNarrow(t *testing.T) {
 }
 
 func TestHolders_SomeRemainIfNoDownlinkFits(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := newWorld(t, 12, 0, func(w *world) {
 		for _, n := range w.nodes {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestPushAloneReachesEveryNode(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, size := range []struct{ nodes, depth int }{{1, 0}, {2, 0}, {30, 0}, {80, 2}, {150, 6}} {
 		t.Run(fmt.Sprint(size.nodes, " nodes"), func(t *testing.T) {

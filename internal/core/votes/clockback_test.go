@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -18,6 +19,7 @@ func (w *world) setClocksBack(by time.Duration) {
 
 // Every vote is replayed whenever its time comes again.
 func TestVotesSpreadAfterAllClocksAreSetBack(t *testing.T) {
+	longtest.Only(t)
 	for _, steps := range [][]time.Duration{{3}, {19}, {23}, {26}, {34}, {50}, {28, 50, 28, 50}, slices.Repeat([]time.Duration{21}, generations+1)} {
 		t.Run(fmt.Sprintf("%d by %d s", len(steps), steps[0]), func(t *testing.T) {
 			t.Parallel()
@@ -156,6 +158,7 @@ func TestStepsOfAllClocksTellNoReaderOfVotesThatItHasHad(t *testing.T) {
 
 // The node is cut off for longer than votes are kept, before the step or while it passes that time again.
 func TestVotesThatAreLostAroundAStepOfAllClocksAreTold(t *testing.T) {
+	longtest.Only(t)
 	for _, by := range []time.Duration{3, 16, 23, 30, 50} {
 		for _, cutAt := range []int{0, 1} {
 			t.Run(fmt.Sprintf("by %d s, cut %d", by, cutAt), func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -184,6 +185,7 @@ func TestTheTickOutlastsThePauseBetweenRounds(t *testing.T) {
 }
 
 func TestKeysThatFlagAllTheirVotesLeaveTheExpressToAQuietOne(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := newWorld(t, 2*busyNodes, busyDepth)
 	quiet, loud := w.nodes[0], w.nodes[1:]

@@ -43,6 +43,7 @@ func (w *world) votePatiently(voters []*node, rate int, d time.Duration) (taken 
 }
 
 func TestVotesGoToTheLiveMembersWhenTheOnlyFirstHopDies(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, nodes := range []int{3, 6} {
 		w := newWorld(t, nodes, 0)
@@ -77,6 +78,7 @@ func TestFirstHopsWithInflatedTimeoutsDoNotUseUpTheWindow(t *testing.T) {
 
 // In a network of three, the slow node is the only one that could tell whether the other has spread a vote.
 func TestASlowBystanderIsNoWitnessAgainstAHealthyFirstHop(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := newWorld(t, 3, 0)
 	w.clock.After(2*time.Second, func() { w.nodes[2].choked = mbit })

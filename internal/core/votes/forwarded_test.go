@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -149,6 +150,7 @@ func restartCutOffSentry(t *testing.T, lives time.Duration) {
 }
 
 func TestVotesThatDieWithTheOnlySentryAreReported(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, lives := range []time.Duration{0, Window, 2 * Window, 3 * Window, retention, 2 * retention, 6 * retention} {
 		restartCutOffSentry(t, lives)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/misbehave"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -66,6 +67,7 @@ func TestAGatheredVoteTakesFewDatagramsAboveTheLastHop(t *testing.T) {
 }
 
 func TestAFailingGathererLosesNoVoteAndIsReplaced(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, fail := range map[string]func(*node){
 		"dead":    func(n *node) { n.Paused = true },

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -122,6 +123,7 @@ func TestAReaderThatRotatesThroughGroupsLosesNothingAndLetsThemGo(t *testing.T) 
 }
 
 func TestAGroupsReaderIsToldHowManyOfItsVotesItMissedWhileAway(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, leave := range absences {
 		for _, span := range []time.Duration{12 * time.Second, 2 * retention} {
@@ -154,6 +156,7 @@ func TestAGroupsReaderIsToldHowManyOfItsVotesItMissedWhileAway(t *testing.T) {
 
 // Both sides cast as many votes in the group, so no total shows a loss. Each has enough holders to vouch for the time.
 func TestNoLossAcrossAPartitionIsSilentForAGroupsReader(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, after := range map[string]func(side []*node){
 		"holders stay": func([]*node) {},
@@ -362,6 +365,7 @@ func TestMostNodesAreNarrowOnLinksOfTenGigabits(t *testing.T) {
 
 // A starved push may bring a vote back only after its window. Here every other vote does not come back at all, unless it is asked for then.
 func TestAStarvedVoterCountsOnlyTheVotesThatNoWitnessHas(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, witnessed := range []bool{true, false} {
 		w, narrow, holders := narrowWorld(t)

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 )
 
 // The sides fetch each other's votes while they compare their counts, so those are of every stage between.
 func TestNoVoteIsReportedAsLostAfterAPartitionThatLostNone(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

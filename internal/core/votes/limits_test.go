@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -110,6 +111,7 @@ func (unsigned) VerifyVotes(_ []byte, votes []*wire.Vote) []bool {
 }
 
 func TestOverloadIsShedFromTheLoudestVotersAndEndsByItself(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := newWorld(t, 6, 0, func(w *world) { w.suite = unsigned{} })
 	loud, quiet, watcher := w.nodes[:4], w.nodes[4:5], w.nodes[5]

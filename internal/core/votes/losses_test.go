@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -89,6 +90,7 @@ func TestANodeThatIsAwayForLittleMoreThanTheWindowLosesNoVote(t *testing.T) {
 }
 
 func TestVotesThatPassWhileANodeIsAwayAreCounted(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, leave := range absences {
 		for _, span := range []time.Duration{22 * time.Second, 30 * time.Second, 10 * time.Minute} {

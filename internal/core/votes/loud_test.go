@@ -53,6 +53,7 @@ func loudPlan(t *testing.T, settings ...string) (p *plan.Plan, voter int) {
 }
 
 func TestALoudVoterOnAHomeLinkLosesNothingAndRefusesOnlyWhatItMust(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, c := range []struct {
 		name     string
@@ -92,6 +93,7 @@ func TestALoudVoterOnAHomeLinkLosesNothingAndRefusesOnlyWhatItMust(t *testing.T)
 
 // The blocks hold its casts up for about as long as they may wait, so it may or may not refuse some.
 func TestALoudVoterThatProducesLargeBlocksLosesNothing(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	p, voter := loudPlan(t, "blocks.size=1500000")
 	produceAll(p, voter)
@@ -171,6 +173,7 @@ func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 
 // These seeds lost votes while the link went to needless second tries, to trains and to blocks.
 func TestAFallenUplinkIsKeptForTheVotesThatHaveYetToCrossIt(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, seed := range []int{9002, 9010, 9013, 9026, 9035, 9072, 9089, 9116, 9158, 20004, 20053} {
 		for _, v := range fallToATwentieth(t, seed).Violations {
@@ -224,6 +227,7 @@ func TestNoFallToATwentiethLosesVotes(t *testing.T) {
 // The votes that are accepted before a fall shows get across as far as the link carries them twice within the window.
 // Of later ones, only the one that probes the link is lost.
 func TestADeeperFallLosesOnlyWhatDoesNotFitAndCountsIt(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const fall, shows = 2 * time.Second, time.Second
 	for _, depth := range []float64{30, 100} {
@@ -311,6 +315,7 @@ func TestTheOnlyRelayStopsAcceptingVotesWhenItsUplinkFalls(t *testing.T) {
 }
 
 func TestAFallToATwentiethLosesNothingOfAProducer(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	p, voter := loudPlan(t, "blocks.size=1500000", "drain=15s", "seed=880008")
 	produceAll(p, voter)
@@ -362,6 +367,7 @@ func fallAt(p *plan.Plan, voter int, at time.Duration) {
 }
 
 func TestBlocksStillLeaveALoudVoterWhoseUplinkHasFallen(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	p, voter := loudPlan(t, "duration=24s", "blocks.size=50000", "drain=20s", "seed=4")
 	produceAll(p, voter)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -17,6 +18,7 @@ func judgedBy(verdict *judge.Verdict) func(*world) {
 }
 
 func TestAJudgeThatIsAwayForLessThanTheWindowLosesNoVoteOfAStorm(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	verdict := judge.NotYet
 	w := newWorld(t, 8, 0, judgedBy(&verdict))
@@ -154,6 +156,7 @@ func TestBacklog_NoVoteIsVerifiedInVain(t *testing.T) {
 
 // It verifies half of the votes, or two thirds. It can deliver one until that is 19 s old.
 func TestBacklog_ASlowNodeLosesLittleMoreThanItMust(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const castRate, lasts = 300, time.Minute
 	for _, rate := range []int{castRate / 2, castRate * 2 / 3} {

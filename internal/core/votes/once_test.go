@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -141,6 +142,7 @@ func TestAVoteCastJustBeforeTheClockIsPutRightDeafensNobody(t *testing.T) {
 
 // The window holds 25,000 votes, and as many expire each second as are cast.
 func TestANodeThatRestartsInAStormOutrunsTheWindow(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const rate = 5000
 	w := newWorld(t, 8, 0, func(w *world) {

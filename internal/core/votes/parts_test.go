@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -48,6 +49,7 @@ func (w *world) lose(share float64) {
 var mixedSizes = []int{128, MaxSize, MaxSize + 1, 1093, 1094, 3400, 8, wire.MaxLargeVote}
 
 func TestLargeVotesComeWholeAndOnce(t *testing.T) {
+	longtest.Only(t)
 	for _, c := range []struct {
 		nodes, depth, rate int
 		loss               float64

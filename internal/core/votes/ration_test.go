@@ -29,6 +29,7 @@ func (w *world) flood(loud, quiet []*node, d time.Duration) (accepted []string) 
 }
 
 func TestOverCapacityLoudVotersAreRefusedAndNoAcceptedVoteIsLost(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const seconds = 8
 	w := newWorld(t, 6, 0, func(w *world) { w.suite = unsigned{} })
@@ -172,6 +173,7 @@ func TestMostPeersCanRationAVoterButNotBelowAnEqualShare(t *testing.T) {
 
 // Hostile voters keep to no ration.
 func TestRelaysShedTheVotesOfKeysThatKeepToNoRation(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const rate = 8000
 	w := newWorld(t, 7, 0, func(w *world) { w.suite = unsigned{} })

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/misbehave"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -28,6 +29,7 @@ func (w *world) recoverOnlyWith(one *node, edit func(from, to *node, m wire.Mess
 // The censor is the victim's gatherer. It hands a vote on to the victim's neighbourhood,
 // so the victim sees it come back, and to nobody else.
 func TestVotesThatTheirFirstHopConfinesAreSpreadAgain(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		confined func(*wire.Vote) bool

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -117,6 +118,7 @@ func TestDeferredVotesAreCountedExactly(t *testing.T) {
 
 // Its counters take thousands of votes for lost that it delivers after all, or that come too late after peers have shown them.
 func TestAStarvedNodeTellsOnlyOfTheVotesThatItLacks(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, starve := range map[string]func(*node){
 		"slow to verify": func(n *node) { n.takes = map[env.Work]time.Duration{env.VerifyVotes: maxBatch * time.Second / 128} },

@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 func TestANodeThatIsAwayForLessThanVotesAreKeptLosesNone(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, leave := range absences {
 		for _, span := range []time.Duration{9 * time.Second, 13 * time.Second, 17 * time.Second} {

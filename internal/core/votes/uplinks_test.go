@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
@@ -42,6 +43,7 @@ func fullPlan(t *testing.T, seed int) *plan.Plan {
 
 // Without the backoff every seed loses votes. The next test is about the few that do with it.
 func TestBackoff_CastsAreRefusedWhenMostRelaysAreFull(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const seeds = 7
 	var losing []int
@@ -61,6 +63,7 @@ func TestBackoff_CastsAreRefusedWhenMostRelaysAreFull(t *testing.T) {
 
 // About one seed in six loses some.
 func TestBackoff_FullRelaysNeverLoseAVote(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, "pairs were lost")
 	for seed := 1; seed <= 60 && !t.Failed(); seed++ {
 		expectDelivered(t, fullPlan(t, seed))
@@ -69,6 +72,7 @@ func TestBackoff_FullRelaysNeverLoseAVote(t *testing.T) {
 
 // Each node's own votes need twice its share of the uplinks from the first moment, and so the polls that would show that are lost too.
 func TestBackoff_ASuddenLoadFromEveryRelayLosesNoVote(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, "pairs were lost")
 	expectDelivered(t, homePlan(t, 8, "blocks.size=100", "votes.rate=800"))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -116,6 +117,7 @@ func TestAStuckBackgroundHoldsUpNoRelayingAndDeliversNothingTwiceOrUnjudged(t *t
 }
 
 func TestEveryVoteThatASlowNodeLosesIsCountedOnceAndNoneIsFetched(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	overloadSlowNode(t, time.Second, 2*Window+grace)
 	if overloadSlowNode(t, 4*time.Second, retention+2*Window) == 0 {

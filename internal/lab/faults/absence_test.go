@@ -75,6 +75,7 @@ func absence(t *testing.T, kind scenario.Kind, away time.Duration) (*faults.Outc
 }
 
 func TestANodeAwayFor59MinutesEndsWhole(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, kind := range []scenario.Kind{scenario.Kill, scenario.Partition} {
 		t.Run(string(kind), func(t *testing.T) {
@@ -88,6 +89,7 @@ func TestANodeAwayFor59MinutesEndsWhole(t *testing.T) {
 }
 
 func TestANodeAwayForTwoHoursGetsAGapAndResumesFromACheckpoint(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	o, n := absence(t, scenario.Kill, 2*time.Hour)
 	lastHour := slices.DeleteFunc(slices.Clone(o.Plan.Slots), func(s plan.Slot) bool { return s.At < time.Hour })

@@ -80,6 +80,7 @@ func TestAStarvedSoleHolderGetsItsBlockOutBeforeAnyStartGivesUp(t *testing.T) {
 // The chain takes 4 Mbit/s. To keep up, a node must save one block for each that is published. After an absence of 59
 // minutes, it must save two missed blocks besides for every three, or the last ones expire first.
 func TestASlowLinkCarriesAllThatItsNodeIsOwed(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const joins, ends = time.Minute, 2 * time.Minute
 	for name, c := range map[string]struct{ mbit, needed float64 }{"live blocks": {3, 1}, "an hour's absence": {6, 5.0 / 3}} {

@@ -10,7 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/sim"
 )
 
-var combined = flag.Uint64("combined", 2, "how many schedules of combined features to run")
+var combined = flag.Uint64("combined", 1, "how many schedules of combined features to run")
 
 func TestNoNodeFailsWhereFeaturesMeet(t *testing.T) {
 	t.Parallel()

@@ -20,6 +20,7 @@ import (
 // From the start of measuring, all nodes but four of the five listed ones answer only the victim's pings and lookups, and get nothing
 // else from it. It and the listed nodes are not in each other's tables, as in a large network. It produces and votes too.
 func TestAnEclipsedNodeStaysInTouchThroughItsTrustedNodes(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	s := reference(30, 30*time.Second)
 	s.Trusted, s.Blocks.Size, s.Blocks.Producers = 5, scenario.Sizes{Min: 100_000, Max: 100_000}, 2
@@ -82,6 +83,7 @@ func outOfTables(m wire.Message) wire.Message {
 // Every node keeps a session with both listed nodes. With -huge each has 4,000 callers, as each of five has among 10,000 nodes.
 // Ten hostile nodes ask each for its signature 400 times a second, and a crowd of a quarter more nodes joins within a second.
 func TestTrustedNodesServeTheirCallersThroughAFlood(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	s, workers := reference(24, 12*time.Second), 1
 	if longtest.Huge() {

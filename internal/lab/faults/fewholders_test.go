@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
@@ -45,6 +46,7 @@ func fromFewHolders(t testing.TB, seed uint64, holders int) (took, least time.Du
 
 // If each of them sent a copy of every block, four would take as long as one.
 func TestFourSlowHoldersAreFasterThanOneCouldBe(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const holders = 4
 	if took, least := fromFewHolders(t, *first, holders); took > holders*least {

@@ -73,6 +73,7 @@ func (r removal) play(t *testing.T, seed uint64) (confirmed bool, after [2]reach
 }
 
 func TestAConfirmedBlockOfARemovedProducerLeavesItsPartition(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	if confirmed, after := (removal{nodes: 40, few: 5}).play(t, 1); !confirmed || after[0].hold != after[0].of {
 		t.Errorf("confirmed: %v; after 10 s %v", confirmed, after[0])

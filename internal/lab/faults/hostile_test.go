@@ -108,6 +108,7 @@ func openNetwork() *plan.Plan {
 
 // A tenth of the nodes are hostile, on the fastest links. One node joins amid the attack.
 func TestHostilePeersCostLittleAndBreakNoPromise(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, attack := range attacks {
 		t.Run(attack.name, func(t *testing.T) {

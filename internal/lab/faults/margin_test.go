@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
@@ -14,6 +15,7 @@ import (
 // The joiners' backlogs take their links about 7 to 10 s. The first seconds go to finding peers and to
 // speeding up, so the blocks come neither within 10 s nor at 70% of the link's rate.
 func TestFarJoinersWithABacklogOfUnderTenSecondsGetItInTime(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, `on "far" lacked block`)
 	s := must(scenario.Load("../../../scenarios/far-joiners.toml"))
 	s.Nodes, s.Votes.Rate, s.Churn.PerHour, s.Events = 20, 0, 0, nil

@@ -19,6 +19,7 @@ import (
 )
 
 func TestNoNodeBecomesReadyWithoutMostOfTheNetwork(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, c := range []struct{ nodes, side int }{{10, 4}, {11, 5}, {30, 5}, {30, 14}, {31, 15}, {150, 60}} {
 		for _, after := range []time.Duration{0, 3 * time.Second, 40 * time.Second} {
@@ -55,11 +56,13 @@ func TestNoNodeBecomesReadyOnOneSideOfAnEvenSplit(t *testing.T) {
 
 // No one table can tell 58 from 62.
 func TestNoNodeBecomesReadyAmongJustUnderHalfOfALargeNetwork(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	restartsInTurnStayUnready(t, 120, anyOf(58, rand.NewPCG(58, 2)))
 }
 
 func TestNoNodeBecomesReadyAmongTheFirst50Of101(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const cut, heal = 2 * time.Second, 45 * time.Second
 	p := quietPlan(101, heal+15*time.Second)
@@ -74,6 +77,7 @@ func TestNoNodeBecomesReadyAmongTheFirst50Of101(t *testing.T) {
 
 // The side is the nodes nearest to the one that restarts, which chance gives it now and then.
 func TestMinority_TwoThirdsOfASmallMemoryAreNoQuorum(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	knownbug.Expect(t, "the partition ended at")
 	const cut, heal = 2 * time.Second, 35 * time.Second
@@ -90,6 +94,7 @@ func TestMinority_TwoThirdsOfASmallMemoryAreNoQuorum(t *testing.T) {
 
 // Some of these nodes have most of the peers that they remember on their side.
 func TestNoNodeBecomesReadyByTheLuckOfItsMemory(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	restartsInTurnStayUnready(t, 200, anyOf(92, rand.NewPCG(1, 1)))
 }
@@ -104,6 +109,7 @@ func anyOf(n int, source rand.Source) func([]int) []int {
 
 // The nodes of this side have been each other's contacts, and meet again when they fill their tables.
 func TestNoNodeBecomesReadyInAMinorityOfTheEarliestNodes(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	restartsInTurnStayUnready(t, 120, func(all []int) []int { return all[:55] })
 }

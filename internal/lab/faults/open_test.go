@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 )
 
 // openSchedules are expected to fail, each with one kind of violation and no other. docs/known-issues.md lists their
@@ -51,6 +52,7 @@ var chanceFailures = map[string][]check.Rule{
 }
 
 func TestSchedulesThatAreStillOpen(t *testing.T) {
+	longtest.Only(t)
 	sweep(t, named(slices.Concat(slices.Sorted(maps.Keys(openSchedules)), closeCalls, slices.Sorted(maps.Keys(chanceFailures)))...))
 }
 

@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 )
 
 func TestOverloadWithPausesCostsOnlyTime(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	var pauses uint64
 	for _, s := range named("4o", "7o", "10o") {

@@ -162,6 +162,7 @@ func handles(t *faults.Trial) []*sim.Node {
 // A producer confirms blocks with three nodes behind a partition. Some of the twenty others start as that heals,
 // so their first peers are ready and lack those blocks. Random schedules seldom do this.
 func TestReadinessAfterOnePeerIsCaught(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const heal = 15 * time.Second
 	for seed := range uint64(3) {

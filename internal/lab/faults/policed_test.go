@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
@@ -31,6 +32,7 @@ func withOneOddLink(t *testing.T, produces bool, change func(*scenario.Link)) *f
 
 // The limits hold once the minute of the warm-up is over.
 func TestANodeOnTCPKeepsUpWithNoRatesConfigured(t *testing.T) {
+	longtest.Only(t)
 	for name, c := range map[string]struct {
 		produces bool
 		within   float64
@@ -53,6 +55,7 @@ func TestANodeOnTCPKeepsUpWithNoRatesConfigured(t *testing.T) {
 
 // Its peers' answers wait behind blocks, for seconds.
 func TestANodeOnTCPThatCannotKeepUpSaysSoInTime(t *testing.T) {
+	longtest.Only(t)
 	for _, mbit := range []float64{0.3, 0.6, 1, 1.5, 2, 2.5, 3, 3.5, 4} {
 		t.Run(fmt.Sprint(mbit), func(t *testing.T) {
 			t.Parallel()

@@ -14,6 +14,7 @@ import (
 
 // Each block needs the receipts of all three, and a request goes to six of 59 contacts.
 func TestBlocksAreConfirmedInTimeWhileOnlyThreePeersCanSave(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -15,6 +16,7 @@ import (
 
 // 20 MB a second, on a disk that takes 0.4 s for each sync: see journal/bugs/slow-syncs-fall-behind.md.
 func TestANodeWithSlowSyncsKeepsUpWithAHeavyLoad(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, size := range []int{100_000, 1_000_000, 8_000_000} {
 		t.Run(strconv.Itoa(size), func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 // A producer behind NAT reaches only one node, and needs receipts from two.
 func TestReceipts_SignedOnesPassOneRelay(t *testing.T) {
+	longtest.Only(t)
 	sweep(t, named("25000012s"))
 }
 

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
 
 // One copy of the blocks takes 70% of the producer's uplink. With UDP they come within 3 s.
 func TestAProducerOnTCPKeepsWithinItsUplink(t *testing.T) {
+	longtest.Only(t)
 	s := scenario.Builtin()
 	s.Nodes, s.Events, s.Votes.Rate, s.Churn.PerHour = 7, nil, 0, 0
 	s.Warmup.Duration, s.Duration.Duration, s.Drain.Duration = 20*time.Second, time.Minute, 20*time.Second

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -20,6 +21,7 @@ var (
 // These seeds start nodes with their clocks ahead (126, 186), leave a vote with its voter (26, 94), send
 // votes through corrupt relays (31, 178) and set most clocks wrong (2070).
 func TestQuickVoteSchedules(t *testing.T) {
+	longtest.Only(t)
 	var all []schedule
 	for _, seed := range []uint64{26, 31, 94, 126, 178, 186, 2070} {
 		all = append(all, schedule{seed: seed, votes: true}, schedule{seed: seed, votes: true, readers: true}, schedule{seed: seed, votes: true, readers: true, large: true})
@@ -39,6 +41,7 @@ func TestAddVotesLeavesTheScheduleAsItIsAndMakesVotesDue(t *testing.T) {
 }
 
 func TestGatheredSchedulesGatherTheirVotes(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for seed := range uint64(2) {
 		trial := schedule{seed: seed + 1, load: faults.Gathered, votes: true, basic: true}.draw()
@@ -66,6 +69,7 @@ func TestAVoterWhosePeersAllHaveWrongClocksMayRefuse(t *testing.T) {
 
 // In each, some votes had reached only some nodes when their window ended. See journal/votes-sought.md.
 func TestVotesThatFaultsHoldUpPastTheirWindowStillSpread(t *testing.T) {
+	longtest.Only(t)
 	for _, name := range []string{"191200316v", "191200804v"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,4 +1,4 @@
-// Package longtest keeps the slow tests out of a plain "go test". CI gives -long to every package whose tests import it.
+// Package longtest keeps the slow tests out of a plain "go test". CI runs them in every package whose tests import it.
 package longtest
 
 import (
@@ -14,8 +14,11 @@ var (
 	huge = flag.Bool("huge", false, "run those and more at sizes that take minutes")
 )
 
-// Enabled reports whether the slow tests run. The child process of a known bug gets no flags, so they always run there.
-func Enabled() bool { return *long || *huge || os.Getenv(knownbug.Show) != "" }
+// Enabled reports whether the slow tests run. LONG_TESTS stands for -long where some packages lack that flag.
+// The child process of a known bug gets no flags, so they always run there.
+func Enabled() bool {
+	return *long || *huge || os.Getenv("LONG_TESTS") != "" || os.Getenv(knownbug.Show) != ""
+}
 
 // Huge reports whether tests take the sizes that are too slow even for CI.
 func Huge() bool { return *huge }

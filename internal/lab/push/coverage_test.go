@@ -33,6 +33,7 @@ type stripeID struct {
 // any other. So each redirect excuses one more arrival at that relay. So does one over a punched hole,
 // of which the relay may not have heard yet, for one arrival in 200 at most. Nothing else does.
 func TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, nodes := range []int{2, 3, 4, 7, 20, 66, 130, 300} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
@@ -97,6 +98,7 @@ func TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce(t *testing.T) {
 
 // The first delegate of each redirect loses its score while the stripe is queued. Left to chance, that happens in about one run of a hundred.
 func TestARedirectThatIsWithdrawnUnsentGoesToAnotherRelay(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, "redirects found no other delegate")
 	trial := trial(t, 66, true, "beta=1", "blocks.size=[1,60000]", "blocks.interval=100ms", "duration=2s")
 	for _, s := range spyOn(trial) {
@@ -115,6 +117,7 @@ func TestARedirectThatIsWithdrawnUnsentGoesToAnotherRelay(t *testing.T) {
 }
 
 func TestWithNoReroutingAndNoPullLosingAnyOneDelegateCutsOffNobody(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, c := range []struct {
 		nodes int

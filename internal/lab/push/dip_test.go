@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -15,6 +16,7 @@ import (
 
 // Timing decides which seeds show it: see journal/bugs/stale-downlink-claim-loses-votes.md.
 func TestAVoterRefusesNothingOnceAnotherNodesDownlinkHasRecovered(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	knownbug.Expect(t, "casts were refused")
 	const at, lasts = 3 * time.Second, 3 * time.Second
@@ -36,6 +38,7 @@ func TestAVoterRefusesNothingOnceAnotherNodesDownlinkHasRecovered(t *testing.T) 
 
 // The blocks need a ninth of the policer's rate, and the votes over twice that rate.
 func TestVotesThatOverflowAPolicedDownlinkMakeNoBlockLate(t *testing.T) {
+	longtest.Only(t)
 	for seed := range 12 {
 		l := newLAN(t, 5, seed, "votes.rate=1000", "votes.size=1000", "blocks.size=150000", "duration=60s")
 		slow := l.ownLink(l.other)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
 
@@ -16,6 +17,7 @@ func guarded(t *testing.T, nodes, seed int, burst, barMs float64, settings ...st
 }
 
 func TestAGuardWhoseBurstIsAFewStripesBreaksNoPromise(t *testing.T) {
+	longtest.Only(t)
 	for seed, burst := range []float64{60, 100, 200} {
 		t.Run(fmt.Sprint("burst=", burst), func(t *testing.T) {
 			t.Parallel()
@@ -26,6 +28,7 @@ func TestAGuardWhoseBurstIsAFewStripesBreaksNoPromise(t *testing.T) {
 
 // About one seed in three fails.
 func TestAGuardWhoseBurstIsSixtyPacketsBreaksNoPromiseOnAnySeed(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, "breaks a promise")
 	for seed := 1; seed <= 24 && !t.Failed(); seed++ {
 		guarded(t, 7, seed, 60, 5000, "duration=30s").wantPromisesFrom(t, 0)
@@ -36,11 +39,13 @@ func TestAGuardWhoseBurstIsSixtyPacketsBreaksNoPromiseOnAnySeed(t *testing.T) {
 func longBar(t *testing.T) lan { return guarded(t, 4, 1, 1000, 9500, "duration=81s") }
 
 func TestAGuardThatBarsForLongerThanTheWindowLosesNoVotes(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	longBar(t).wantFrom(t, 0, 2*promised)
 }
 
 func TestAGuardThatBarsForLongerThanTheWindowMakesNoBlockLate(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, "breaks a promise")
 	longBar(t).wantPromisesFrom(t, 0)
 }

@@ -107,6 +107,7 @@ func TestDelegatesThatBoastAndSwallowLoseTheirWork(t *testing.T) {
 }
 
 func TestNoHonestNodePassesOnAnAlteredShred(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	trial := trial(t, 150, false, "blocks.size=300000", "blocks.interval=1s", "duration=6s")
 	corrupt := turn(trial, scenario.Corrupt, 8)

@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 )
 
@@ -26,6 +27,7 @@ func runMempool(t *testing.T, nodes int, change func(*core.Config), settings ...
 }
 
 func TestKnownTransactionsHalveTheUploadWithTheRealDecoderAsWithItsStandIn(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	counted := runMempool(t, 60, func(*core.Config) {})
 	decoded := runMempool(t, 60, func(c *core.Config) { c.Suite = suite.Real() })
@@ -35,6 +37,7 @@ func TestKnownTransactionsHalveTheUploadWithTheRealDecoderAsWithItsStandIn(t *te
 }
 
 func TestASurpriseIsMetByThePushAndNotThePull(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	o := runMempool(t, 60, func(*core.Config) {}, "mempool.surprise=0.2", "duration=24s")
 	if o.Counters["needs_raised"] < 50 || o.Upload.RepairMean > 0.005 {
@@ -43,6 +46,7 @@ func TestASurpriseIsMetByThePushAndNotThePull(t *testing.T) {
 }
 
 func TestANodeWithASlowPoolIsPushedWholeBlocks(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	o := runMempool(t, 60, func(c *core.Config) {
 		e, start := c.Env, c.Env.Start

@@ -23,6 +23,7 @@ func TestNodesLearnTheirUplinksWhateverTheyAreTold(t *testing.T) {
 }
 
 func TestEveryNodeThatIsToldTenTimesItsUplinkLearnsIt(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, "takes its uplink for")
 	t.Parallel()
 	for seed := 1; seed <= 16; seed++ {

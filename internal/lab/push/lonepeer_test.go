@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
@@ -18,6 +19,7 @@ func TestAProducerWhoseOnlyPeerIsSlowIsNotThrottled(t *testing.T) {
 }
 
 func TestAProducerWhoseOnlyPeerIsSlowIsNeverHeldBack(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, "was answered at")
 	for seed := 1; seed <= 12; seed++ {
 		answersPromptlyBesideASlowPeer(t, fmt.Sprint("seed=", seed))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
@@ -13,6 +14,7 @@ import (
 // Every path loses 30%, and five nodes vote on uplinks of 10 Mbit/s. One of them also produces, and so fetches votes late.
 // With seed 125, a jam begins at a node while it lacks votes from before its window.
 func TestVotersWithFullUplinksLoseNoVotesUnderHeavyLoss(t *testing.T) {
+	longtest.Only(t)
 	for _, seed := range []int{1, 2, 3, 125} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

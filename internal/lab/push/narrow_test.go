@@ -36,6 +36,7 @@ func narrow(t *testing.T, seed int, lostAt time.Duration, settings ...string) *f
 
 // The history takes half a minute. The last blocks are published together, and fit the link in 7 s.
 func TestLiveBlocksThatShareASlowDownlinkComeBeforeCatchUp(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for i, c := range []struct{ seed, together, size int }{{2, 4, 1_500_000}, {3, 4, 1_500_000}, {1, 1, 12_000_000}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
@@ -55,6 +56,7 @@ func TestLiveBlocksThatShareASlowDownlinkComeBeforeCatchUp(t *testing.T) {
 
 // Blocks of all sizes go on filling over half of the link while the node catches up.
 func TestBlocksFromJustBeforeARestartDoNotHoldUpLiveOnes(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for seed := 1; seed <= 2; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -51,6 +51,7 @@ func withoutRepair(_ int, c *core.Config) {
 }
 
 func TestMembersBehindNATCarryTheirShareOfThePush(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	trial := mostlyNAT(t)
 	trial.Options.Configure = withoutRepair
@@ -68,6 +69,7 @@ func TestTinyBlocksKeepTheRelaysMeanInALargeNeighbourhood(t *testing.T) {
 
 // The relays push in their place up to their own bound, and the rest is pulled.
 func TestEverybodyGetsTheBlockWhenGroupsDelegatesDoNotAnswer(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	trial := mostlyNAT(t)
 	trial.Alter(func(_ int, to *peer.Peer, m wire.Message) wire.Message {
@@ -83,6 +85,7 @@ func TestEverybodyGetsTheBlockWhenGroupsDelegatesDoNotAnswer(t *testing.T) {
 }
 
 func TestBlocksPassSentriesInBothDirectionsByThePushAlone(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	trial := trial(t, 60, true, "warmup=3s", "duration=12s", "blocks.producers=2", "blocks.skew=0")
 	p := trial.Plan

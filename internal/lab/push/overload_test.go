@@ -110,6 +110,7 @@ func (c *call) everywhere(t *testing.T) (last time.Duration) {
 }
 
 func TestASurgeDelaysNoBlockByMuchMoreThanItsBacklog(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	l := newLoad(t, "surge", "drain=2s")
 	l.run(t)
@@ -123,6 +124,7 @@ func TestASurgeDelaysNoBlockByMuchMoreThanItsBacklog(t *testing.T) {
 }
 
 func TestOverloadReachesTheCallerAndTheLinksStayFull(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for i, seed := range []string{"seed=1", "seed=2"} {
 		t.Run(seed, func(t *testing.T) {
@@ -158,6 +160,7 @@ func overload(t *testing.T, seed string) {
 }
 
 func TestNoMinorityOrPartitionThrottlesAProducer(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	slow := func(nodes []int) plan.Fault {
 		return plan.Fault{Kind: scenario.Degrade, At: 3 * time.Second, Nodes: nodes, Link: link.Conditions{DownMbit: 5}}
@@ -205,6 +208,7 @@ func TestNoMinorityOrPartitionThrottlesAProducer(t *testing.T) {
 }
 
 func TestBusyProcessorsReachTheCallerThoughTheLinksAreIdle(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	l := newLoad(t, "overload", "nodes=12", "blocks.producers=3", "blocks.skew=0", "blocks.interval=80ms", "duration=12s", "drain=20s")
 	l.Options.Machines = sim.Machines{PerMachine: 12, Slowdown: 4}
@@ -226,6 +230,7 @@ func TestBusyProcessorsReachTheCallerThoughTheLinksAreIdle(t *testing.T) {
 
 // Each node has one slow core, which carries about 230 of these blocks a second. The links have room for a hundred times as many.
 func TestSmallBlocksBeyondTheProcessorsReachTheCallerAndTheRestStayOnTime(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	l := newLoad(t, "overload", "nodes=6", "duration=14s", "drain=8s", "blocks.size=2000", "blocks.interval=2ms", "blocks.producers=6", "blocks.skew=0")
 	l.Plan.Limits = network.DefaultLimits
@@ -254,6 +259,7 @@ func TestSmallBlocksBeyondTheProcessorsReachTheCallerAndTheRestStayOnTime(t *tes
 
 // Each node has one processor, and the last has half the speed of the rest. See journal/behind.md.
 func TestANodeAtHalfTheSpeedOfTheRestKeepsUpWithSmallBlocks(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	l := newLoad(t, "overload", "nodes=8", "duration=8s", "drain=1s", "blocks.size=2000", "blocks.interval=2ms", "blocks.producers=6", "blocks.skew=0")
 	l.Plan.Limits = network.DefaultLimits
@@ -274,6 +280,7 @@ func TestANodeAtHalfTheSpeedOfTheRestKeepsUpWithSmallBlocks(t *testing.T) {
 }
 
 func TestANetworkOfDisksWithSlowSyncsCarriesTwentyMegabytesASecond(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	l := newLoad(t, "overload", "nodes=4", "duration=20s", "drain=15s", "blocks.size=1500000", "blocks.interval=60ms", "blocks.producers=1")
 	l.Plan.Limits = network.DefaultLimits

@@ -85,6 +85,7 @@ func (l lan) wantFrom(t *testing.T, from, within time.Duration) {
 }
 
 func TestAPolicerWhoseBurstIsUnderAStripeBreaksNoPromise(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, c := range []struct {
 		down       bool
@@ -107,6 +108,7 @@ func TestAPolicerWhoseBurstIsUnderAStripeBreaksNoPromise(t *testing.T) {
 
 // Each fault comes five times, which uses up the allowances for trains and claims. The load runs throughout.
 func TestThePromisesHoldAgainTenSecondsAfterALinkFaultEnds(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	all, third := 1.0, 0.33
 	for name, c := range map[string]struct {
@@ -142,6 +144,7 @@ func TestThePromisesHoldAgainTenSecondsAfterALinkFaultEnds(t *testing.T) {
 }
 
 func TestAGuardAgainstFloodsBreaksNoPromise(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for seed := range 3 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -155,6 +158,7 @@ func TestAGuardAgainstFloodsBreaksNoPromise(t *testing.T) {
 
 // A train trips these too. The backlog after the bar keeps the limit full for a long time.
 func TestAGuardWithASmallBurstBreaksNoPromise(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, burst := range []float64{200, 300, 500, 700} {
 		t.Run(fmt.Sprint(burst), func(t *testing.T) {
@@ -168,6 +172,7 @@ func TestAGuardWithASmallBurstBreaksNoPromise(t *testing.T) {
 
 // The guard passes it in 4 s.
 func TestAFarLargerBlockTripsNoKnownGuard(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, "breaks a promise")
 	for seed := range 3 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -191,6 +196,7 @@ func TestAGuardWhoseBurstIsUnderATrainBreaksNoPromise(t *testing.T) {
 // Each outage begins while a block arrives, as the bar of a guard against floods would.
 // A third into it, the blocks before have shown that it is none. Near its end the node cannot tell.
 func TestOutagesAmidBlocksLeaveASoundDownlinkFast(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const outages, apart, lasts = 3, 12 * time.Second, 3500 * time.Millisecond
 	for into, within := range map[time.Duration]time.Duration{40 * time.Millisecond: 200 * time.Millisecond, 46 * time.Millisecond: 1500 * time.Millisecond} {
@@ -249,6 +255,7 @@ func TestAShortOutageDoesNotThrottleTheCatchUpAfterALongOne(t *testing.T) {
 
 // The guard passes the missed blocks in 2 s: see journal/bugs/catch-up-trips-a-known-guard.md.
 func TestTheCatchUpAfterALongOutageTripsNoKnownGuard(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, "after its return")
 	for seed := 2; seed <= 3; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -275,6 +282,7 @@ func (l lan) failAsBlocksEnd(slots ...int) {
 
 // The only voter starts after an outage has set a limit of 10 Mbit/s, and its votes take 18.
 func TestAnOutageLeavesRoomForVotesThatBeginLater(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	l := newLAN(t, 7, 1, "duration=27s", "blocks.size=500000", "votes.rate=2000", "votes.size=1024")
 	voter := (l.other + 1) % 7
@@ -287,6 +295,7 @@ func TestAnOutageLeavesRoomForVotesThatBeginLater(t *testing.T) {
 }
 
 func TestThePromisesHoldAgainTenSecondsAfterACutEnds(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const end = 40 * time.Second
 	for _, oneWay := range []bool{false, true} {

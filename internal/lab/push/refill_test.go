@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
@@ -18,12 +19,14 @@ func TestADownlinkThatRecoversIsFilledWithinTwoSeconds(t *testing.T) {
 
 // About one seed in three is slower.
 func TestADownlinkThatRecoversIsFilledWithinTwoSecondsOnAnySeed(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, "after the recovery took")
 	wantRefill(t, 0, 24)
 }
 
 // About every other seed is slower.
 func TestALossyDownlinkThatRecoversIsFilledWithinTwoSeconds(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, "after the recovery took")
 	wantRefill(t, 0.2, 16)
 }

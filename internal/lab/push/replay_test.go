@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -15,6 +16,7 @@ import (
 
 // One peer replays a block's stripes to one relay every 5 s. With a full disk, that relay has rebuilt the block and cannot save it yet.
 func TestReplaysToARelayThatCannotSaveYetStayWithinTheBound(t *testing.T) {
+	longtest.Only(t)
 	for name, c := range map[string]struct {
 		full     bool
 		restarts int

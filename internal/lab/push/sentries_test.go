@@ -11,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
@@ -64,6 +65,7 @@ func hideBehindSentries(trial *faults.Trial, count, hidden int) (sentries, valid
 var builds = []time.Duration{0, 1500 * time.Millisecond, 2900 * time.Millisecond}
 
 func TestTwoSentriesCarryTogetherWhatNeitherCouldAlone(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, build := range builds {
 		t.Run(fmt.Sprint(build), func(t *testing.T) {
@@ -75,6 +77,7 @@ func TestTwoSentriesCarryTogetherWhatNeitherCouldAlone(t *testing.T) {
 }
 
 func TestAValidatorCatchesUpBehindTightSentries(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, build := range builds {
 		t.Run(fmt.Sprint(build), func(t *testing.T) {
@@ -90,6 +93,7 @@ func TestAValidatorCatchesUpBehindTightSentries(t *testing.T) {
 }
 
 func TestOneSentryThatIsTooSlowStillBringsMostBlocks(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, build := range builds {
 		t.Run(fmt.Sprint(build), func(t *testing.T) {
@@ -132,11 +136,13 @@ func wantValidatorToKeepUp(t *testing.T, pause time.Duration) {
 }
 
 func TestAValidatorKeepsUpWithItsSentriesInAnOverloadedNetwork(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	wantValidatorToKeepUp(t, 0)
 }
 
 func TestAPausedValidatorCatchesUpWhileAnOverloadLasts(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	knownbug.Expect(t, "the validator has")
 	wantValidatorToKeepUp(t, 20*time.Second)

@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
 
 // The queue of the slow link holds only a few datagrams, so the node's only peer takes the path for a shallow one.
 func TestADownlinkThatLookedShallowIsUsedAgainWhenItRecovers(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for seed := range 8 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

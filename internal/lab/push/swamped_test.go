@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/sim"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
 
 // The last node has a quarter of the others' speed, so that merely to read their pushes takes all of its time. See journal/swamped.md.
 func TestANodeWithNoTimeToReadItsPushesGoesOnDelivering(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, "the slow node's streams have all but stopped")
 	l := newLoad(t, "overload", "nodes=8", "duration=21s", "drain=0s", "blocks.size=2000", "blocks.interval=3ms", "blocks.producers=6", "blocks.skew=0")
 	l.Plan.Limits = network.DefaultLimits

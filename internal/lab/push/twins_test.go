@@ -3,6 +3,8 @@ package push
 import (
 	"fmt"
 	"testing"
+
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 )
 
 // twinLAN has so many nodes run with one key. None of them produces, votes or is a bootstrap node.
@@ -19,6 +21,7 @@ func twinLAN(t *testing.T, nodes, twins, seed int) lan {
 }
 
 func TestNodesThatTakeEachOthersSessionsGetTheVotes(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for seed := range 3 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

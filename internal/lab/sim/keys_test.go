@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -47,6 +48,7 @@ func traces(t *testing.T, text string) []*record.Node {
 // A key that is read and then ignored would pass every other test. What each means is tested in the
 // packages plan and link.
 func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	type pair struct{ one, other string }
 	varies := func(text, from, to string) pair { return pair{text, strings.Replace(text, from, to, 1)} }

@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
 
 // At this speed blocks and votes take most of the processor, so work done twice tips it over.
 func TestStarvedNodesDoNotCollapse(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	p := small("nodes=60", "warmup=3s", "duration=15s", "blocks.interval=3s", "blocks.size=1500000", "votes.rate=500")
 	if _, verdict := simulateClean(t, p, Options{Machines: Machines{Slowdown: 50, LibraryVerifier: true}}); verdict.Votes.Upload > 1.6 {
@@ -23,6 +25,7 @@ func TestStarvedNodesDoNotCollapse(t *testing.T) {
 }
 
 func TestSharedMachinesGiveOneRecordOnAnyNumberOfWorkersThroughEveryFault(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	options := Options{Workers: 1, Ambush: second, Machines: Machines{
 		PerMachine: 4, Slowdown: 8, LibraryVerifier: true, Spike: Spike{At: second, For: 2 * second, Slowdown: 10},

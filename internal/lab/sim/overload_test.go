@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 )
 
@@ -15,6 +16,7 @@ func largeBlocks(settings ...string) *plan.Plan {
 }
 
 func TestOverloadAddsNoTraffic(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	_, idle := simulateClean(t, largeBlocks(), Options{})
 	_, loaded := simulateClean(t, largeBlocks(), Options{Machines: overloaded})
@@ -27,6 +29,7 @@ func TestOverloadAddsNoTraffic(t *testing.T) {
 }
 
 func TestMuteNodesThatLieAboutTheirLagKeepNoBlockFromAnOverloadedNetwork(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, lie := range []string{"none", "most"} {
 		t.Run(lie, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -31,6 +32,7 @@ func patience(t *testing.T, rate string, other func(*Node)) float64 {
 }
 
 func TestPatienceIsForAStormBetweenBlocks(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	nothing := func(*Node) {}
 	calm, storm := patience(t, "500", nothing), patience(t, "3000", nothing)

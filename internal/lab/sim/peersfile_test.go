@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
@@ -11,6 +12,7 @@ import (
 // Node 1 is wiped, and so is node 2, which could have told it that it is reachable. Node 1 is then killed at each
 // moment of its first 7 s, which outlast its start, and only node 0 comes back with it. The two are most of three only if node 1 counts itself.
 func TestANodeThatIsKilledDuringItsFirstStartGetsReadyWithHalfOfItsPeers(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const back, step = 10 * second, 100 * time.Millisecond
 	for lived := step; lived < 7*second; lived += step {

@@ -4,12 +4,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
 
 // Nodes remember more addresses than they keep dialing only from about this size on.
 func TestRelaysRelayAgainAfterAllRestart(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	p := small("nodes=270", "votes.rate=0", "blocks.interval=3s", "duration=6s", "drain=13s")
 	p.Faults = []plan.Fault{{Kind: scenario.Kill, At: second, For: 3 * second, Nodes: p.Initial()}}
@@ -29,6 +31,7 @@ func TestRelaysRelayAgainAfterAllRestart(t *testing.T) {
 }
 
 func TestRestart_AMeetingTakesFewPackets(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	sends := func(restarts int) (all int64, sessions int) {
 		p := small("nodes=120", "votes.rate=0", "blocks.interval=20s", "blocks.size=1000", "duration=8s", "drain=1s")

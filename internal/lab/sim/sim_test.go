@@ -13,6 +13,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -80,6 +81,7 @@ func stormy() *plan.Plan {
 }
 
 func TestTheRecordIsTheSameOnAnyNumberOfWorkers(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	alone, _ := simulate(t, stormy(), Options{Workers: 1, Ambush: second})
 	for _, workers := range []int{2, 7} {
@@ -99,6 +101,7 @@ func TestAnotherSeedGivesAnotherRun(t *testing.T) {
 }
 
 func TestStandInsGiveTheRecordThatRealCryptographyDoes(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	p := stormy()
 	p.Faults = append(p.Faults, plan.Fault{At: 8 * second, For: second, Kind: scenario.Corrupt, Nodes: p.Initial()})

@@ -1,11 +1,16 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/lab/longtest"
+)
 
 // Without AVX-512 IFMA a small machine cannot verify 5,000 votes a second. The loss must be counted, by the causes
 // from which the status makes its notes busy_cpu and votes_missed, and it must cost no block.
 // The storm outlasts the 20 s for which a node can still fetch a vote.
 func TestVotesThatAStormLosesForWantOfCPUAreCountedAndShown(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	p := small("nodes=20", "warmup=3s", "duration=24s", "drain=20s", "blocks.interval=3s", "blocks.size=1500000", "votes.rate=5000", "votes.voters=0.5")
 	record, verdict := simulate(t, p, Options{Machines: Machines{Slowdown: 16, LibraryVerifier: true}})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 )
 
 // jam has producers with fast uplinks offer three times what a downlink carries. They must get half of that through,
@@ -45,7 +46,7 @@ func jam(t *testing.T, producers, size int, downMbit float64, from, duration tim
 // The next test has the first seconds.
 func TestJam_ALastingOneMakesNoBlockLate(t *testing.T) {
 	t.Parallel()
-	costly(t)
+	longtest.Only(t)
 	jam(t, 8, 4_000_000, 50, 10*time.Second, 25*time.Second, 1)
 }
 

@@ -15,7 +15,10 @@ func dueToTCP(t *testing.T, s schedule, violations []check.Violation) []check.Vi
 		return violations
 	}
 	s.control = true
-	control := run(t, s.draw())
+	control, err := s.draw().Run(t.Context()) // without logs, which would mix with those of the schedule
+	if err != nil {
+		t.Fatal(err)
+	}
 	return slices.DeleteFunc(violations, func(v check.Violation) bool {
 		onUDPToo := v.Rule.Kind() != check.Wrong && control.Broken[v.Rule] > 0
 		if onUDPToo {

@@ -370,6 +370,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `tcp-cut-on-a-jam` | `5e1d5293` | [tcp](tcp.md) |
 | `spare-waits-for-full-connections`, `waiting-for-room-cuts-the-rate` | `dec2631d` | [a producer on TCP](bugs/producer-on-tcp-overfills-its-uplink.md#a-second-look-did-not-find-the-regression) |
 | `tcp-series-variants` | the commit that adds it | [a producer on TCP](bugs/producer-on-tcp-overfills-its-uplink.md) |
+| `done-to-a-producer-behind-nat`, `seek-more-by-tcp`, `first-tcp-trial-is-always-short` | `b3a86586` | [simulated-tcp](simulated-tcp.md#fresh-schedules) |
 | `one-witness` | `efe9de0` | [removed-producers](removed-producers.md) |
 | `votes-probe-the-uplink` | `b29a8db` | [votes-loud-voter](votes-loud-voter.md) |
 | `near-carriers` | `a992b3a6` | [votes-limits](votes-limits.md) |

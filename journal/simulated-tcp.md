@@ -40,3 +40,28 @@ The model was ported to `dfdd41a6` with that release's rules for connections.
 
 On the release, most of the small ones are late after a silent death. Five schedules in all give a wrong answer.
 The one failure in the last column does not count [catch-up that piled up](bugs/catch-up-piles-up-before-a-connection.md), which was fixed with it.
+
+## Fresh schedules
+
+These ran while the fallback and the rates on TCP were being changed, on the newest state of each.
+
+| schedules | fail | what |
+| --- | --- | --- |
+| 200 with `-one-on-tcp -votes -trusted` | 1 | A voter refuses three casts in the 2.5 s after its connections have died (`8200023vrltk`). |
+| 120 with `-one-on-tcp -full-size` | 2 | `8300083fk`, below. One relay exceeds the mean (`8300088fk`). |
+| 200 with `-one-on-tcp -addresses -hardship -streamed` | 0 | |
+| 24 with `-one-on-tcp -wide -full-size` | 0 | |
+| 150 with `-firewalls -full-size` | 3 | Few relays (`8400043fu`). Full uplinks (`8400105fu`). A wiped node behind NAT knows only a bootstrap node, which cannot name its callers (`8400134fu`). |
+| 100 with `-firewalls -one-on-tcp -votes -trusted -addresses` | 0 | |
+
+None gave a wrong answer. Nor did 60 schedules of `FeaturesMeet`, with firewalls added, panic or pile up data.
+An earlier seed, `122fk`, did deny a block: a node's connections died twice within 10 s, and the pause after its first call held up the second. That is fixed.
+
+| tried | result | patch |
+| --- | --- | --- |
+| In `8300083fk` a producer's uplink is full of spare stripes, so catch-up takes 17 s. One lane for catch-up and pushes, on the guess that the host's order starved it. | 15.9 s. The guess was wrong. | |
+| Its spare stripes go on for a slow member that never tells it Done, since neither is reachable. That member tells all peers. | It halves them for the blocks of which the member hears, and the seed takes 16.3 s. It would move most seeds. | `done-to-a-producer-behind-nat` |
+| For `holder-without-udp`, four times as many silent contacts are called by TCP, and three times as often. | The same three of seven schedules fail. They wait for trusted nodes, or for a peer that can be dialed. | `seek-more-by-tcp` |
+| A first trial of TCP always ends after 45 s. | Congestion that ends by itself is no longer taken for TCP's doing. But a node whose UDP is policed then goes back to it, and lacks blocks at the end of its test. | `first-tcp-trial-is-always-short` |
+
+`relays-on-tcp` has no attempt. Its remedy is to relay over TCP.

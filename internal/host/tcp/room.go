@@ -9,8 +9,8 @@ import (
 )
 
 // Block data should wait for a connection no longer than about roomTime, so its room is what it has lately taken in that time.
-// leastRoom keeps one busy that has just begun, or whose node is slow to refill it.
-const roomTime, leastRoom = 100 * time.Millisecond, 64 << 10
+// leastRoom keeps one busy that has just begun, or whose node is slow to refill it. With more, what a Done cannot withdraw fills a slow downlink.
+const roomTime, leastRoom = 100 * time.Millisecond, 16 << 10
 
 // outflow is the bytes that a connection has taken, faded over roomTime.
 type outflow struct {

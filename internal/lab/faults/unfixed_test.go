@@ -49,10 +49,10 @@ var openCauses = []struct {
 	rules       []check.Rule
 }{
 	{"slow-downlink", "92000053f 77300033f 501600072fm 99300677f 77300016f 72000645f 99300774f 5001109f", slow},
-	{"slow-holder", "210200f 50379f 25000314fs 17790fb 72000930f", slow},
+	{"slow-holder", "210200f 50379f 25000314fs 17790fb 72000930f 8300083fk", slow},
 	{"slow-disk", "181001007", slow},
 	{"unknown-address", "603004015 501100477f 501100477fm 501100477fv 501100477fsx", slow},
-	{"holder-without-udp", "502100009vrlstxuw 502000084vrlstxu", slow},
+	{"holder-without-udp", "502000084vrlstxu 8400134fu", slow},
 	{"one-relay", "603003786 501000950 504000157n 191001275", slow},
 	{"greedy-burst", "142000628f 3094f", slow},
 	{"unserved-block", "603000466 191101354f 191100273f 168 168u 2028 2034", slow},
@@ -60,10 +60,10 @@ var openCauses = []struct {
 	{"briefly-unready", "501004028 501004535 603002153 181100555f 401000005vrlstxu 171000858 91200058vrlstxu", []check.Rule{check.ReadyLate, check.VotesRefused}},
 	{"one-listener", "191200515vu 191200846v 191200515v 181200860v 181003433 181003613", []check.Rule{check.ReadyLate, check.VotesRefused}},
 	{"wrong-clocks", "191200245v 1086vrlu 91200073vrlstxu", []check.Rule{check.VotesRefused}},
-	{"udp-lost", "1027vrlu 1027vrltu 1027vxu 1027vrxu", []check.Rule{check.VotesRefused}},
+	{"udp-lost", "602000304vrlstxu 8200023vrltk 1027vrlu", []check.Rule{check.VotesRefused}},
 	{"forgotten-hints", "191500041s 502000064vrlstxu", []check.Rule{check.ProducerBound, check.RelayMean}},
 	{"only-relay", "501100315f 1061vrlu 502000238vrlstxu", mean},
-	{"relays-on-tcp", "401000042vrlstxu 401000077vrlstxu 502000018vrlstxu 82u 2013tu 9754u", mean},
+	{"relays-on-tcp", "8400043fu 401000042vrlstxu 401000077vrlstxu 502000018vrlstxu 82u 2013tu 9754u", mean},
 	{"checker", "501003915 191400022h", slow},
 }
 

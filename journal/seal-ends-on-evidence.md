@@ -13,26 +13,32 @@ It inferred the return from their saying "left, and not sealed". But a trusted n
 
 ## The choice
 
-A node that sees a sealed key become a producer stores that, until the next seal. Trusted nodes state it. Any node that hears most of them do so stores it too, so the knowledge survives their replacement one by one.
+A node counts how often it has seen a key become a producer after a seal that most trusted nodes had stated. Trusted nodes state that count, with a seal too. Any node keeps the count that most state, so it survives their replacement one by one.
 
-A disputed seal ends if more trusted nodes state the return than state the seal or are unheard. Those that know nothing abstain. The node asks each until it has answered, since no sum shows that one is back.
+A disputed seal ends if more trusted nodes state a later return than state a seal after that return. All others abstain. The node asks each until it has answered, since no sum shows that one is back.
 
 | option | verdict |
 | --- | --- |
 | Most must state the return | Two of three replaced at once would keep the seal for good. |
-| One witness is enough | One hostile node, or one that missed a second seal, would beat another that knows the seal. |
-| Nodes also store a return that only a plurality states | One hostile node could plant one on a key that was never sealed. |
+| A flag in place of the count, and more witnesses than nodes that state a seal or are unheard | Built first. A tester (a model) broke it from both sides, since a flag has no order. One absence and one lost disk made a tie for good (`one-lost-disk-and-one-absence-keep-a-seal`), and a restored backup's return lifted a later seal (`old-return-lifts-a-second-seal`). |
+| Nodes also keep a count that only one states | One hostile node could plant one on a key that was never sealed. |
 | The return names the seal's ends | Not built. Nodes differ on those after a bare seal or a mended end. |
 | The return is an agreed fact, and so in the sums | `dfdd41a6` would see a lasting difference, which delays its seals by minutes. |
+
+The same tester found two more faults of the first version. An upgrade forgot a return that trusted nodes had seen under `dfdd41a6` (`upgraded-trusted-nodes-keep-a-seal`), so they now say that a key left under that release.
+And each change of the voters made their answers too old to count (`frequent-changes-of-voters-keep-a-seal`). Now only a change of the retired keys does.
+`TestSealEndsByOneWitnessAgainstAnEarlierSeal`, `TestSealOutlastsAnEarlierReturn` and `TestSealEndsThoughTheVotersKeepChanging` failed with that version. Of the upgrade, `TestDeparturesByNameGoToTheirWholeKeys` checks only the stored mark.
 
 One inference stays. A seal that most trusted nodes were never heard to state has no witnesses, as when one operator gave it by mistake. It [ends as before](bugs/old-list-seals-a-returned-key.md), if they hold a later block.
 
 ## Cost
 
-A state has one more flag, and the store a list of returned keys. `dfdd41a6` ignores both. A trusted node that goes back to it forgets the returns, and learns them again from the others.
-As long as it runs that release, its denial counts as a return, since it can say nothing else. A node with a disputed seal asks an unheard trusted node every 5 s.
+A state uses six more bits of its flags, and the store keeps the counts. `dfdd41a6` ignores both. If most trusted nodes have run that release since the key left, their denial counts as a return, since they can say nothing else.
+A node with a disputed seal asks an unheard trusted node every 5 s. The count ends at 31.
 
 ## What is left
 
 If no listed node knows of the return, the seal stays (`TestAnOldListWithOtherTrustedNodesSealsNoReturnedKey`). No rule can mend that: take one run in which the key returned and signed a block, and one in which a thief signed it.
-New trusted nodes hold the same block and give the same answers in both, and the sealed node has the same disk. Likewise one witness beside one ignorant node and one that is down may be a liar, so the node waits for the third.
+New trusted nodes hold the same block and give the same answers in both, and the sealed node has the same disk.
+
+Likewise one witness among ignorant nodes may be a liar (`TestSealOutlastsALiarAmongNewTrustedNodes`). The honest run is far likelier, and loses confirmed blocks, so the node believes it. That needs the seal's entries to be gone, which the manual advises against.

@@ -34,9 +34,12 @@ A tester (a model) showed on real nodes that readers at the head get the needles
 
 **Fix.** A node that holds a replacement beside a missing parent asks its witnesses for that number, with or without a stream. If enough list other versions, and none has the parent or has pruned the number, it stores that the parent never spread. Only that record excuses a parent.
 
+The first version hid gaps again, as a tester (a model) showed. A site that had been cut off vouched for itself: through its sentry (`validator-behind-a-sentry-gets-no-gap`), through its two trusted nodes (`two-trusted-nodes-of-one-site-hide-a-gap`), or after a restart had forgotten the veto (`restart-forgets-that-a-parent-had-spread`).
+Now every contact can veto, a veto is stored and passed on, only a second round decides, and a sentry vouches only with its own result. `TestLostParent_ThatPeersHavePrunedIsAGap` has those three scenes, which failed before.
+
 To go by the time at which the child reached the node was not built. It mends only the reader that is up to date, and a node that returns also gets the child of a confirmed, expired block just then.
 
-**Cost.** One List to each witness for such a parent, and up to 10 s before its gap. An answer to a List has one more flag, and the journal a list of up to 256 blocks. `dfdd41a6` ignores both. It does not say that it has pruned a number, so among such peers a late replacement can hide a gap, as it does on them.
+**Cost.** Two Lists to each contact for such a parent, and up to 10 s before its gap. An answer to a List has two more flags, and the journal a list of up to 256 blocks. `dfdd41a6` ignores both. It does not say that it has pruned a number, so among such peers a late replacement can hide a gap, as it does on them.
 
 **Test.** `TestLostParent_ThatNeverLeftItsProducerIsNoGap` failed before. It replaces a marked test of the stream alone, whose input was that of a case which demands the gap. `TestLostParent_ThatPeersHavePrunedIsAGap` fails without the veto of one peer, and `TestLostParent_ThatComesLateIsNoLongerExcused` holds the record's end.
 

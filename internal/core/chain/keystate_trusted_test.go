@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -204,20 +205,33 @@ func TestSealOutlastsTheOnlyTrustedNodesDisk(t *testing.T) {
 	outlastSeal(t, trusting(4), func(w *world) { w.nodes[4].restart(memfs.New()) })
 }
 
+func TestSealOutlastsALiarAmongNewTrustedNodes(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the thief's block")
+	outlastSeal(t, trusting(2, 3, 4), func(w *world) {
+		trusting(4, 5, 6)(w)
+		w.nodes[4].lie(func() *wire.KeysWord {
+			return &wire.KeysWord{Run: 1, Through: 1, Revision: 1, Keys: []wire.KeyState{{Key: w.nodes[0].key, Returns: 1}}}
+		})
+	})
+}
+
 func TestSealOutlastsOneLostDiskAndOneAbsence(t *testing.T) {
 	t.Parallel()
 	outlastSeal(t, trusting(3, 4, 5), func(w *world) { w.nodes[4].restart(memfs.New()) })
 }
 
 // missReturn has node 1 down while a sealed key returns, signs the block that it gives back, and leaves. Nodes 2 to 4 are trusted.
-func missReturn(t *testing.T) (*world, *block.Header) {
+func missReturn(t *testing.T, alsoDown ...int) (*world, *block.Header) {
 	w := newWorld(t, 8, 1)
 	end, producers := w.history(1, 3, 100)[2], w.network.Producers
 	trusting(2, 3, 4)(w)
 	w.setNetwork(w.nodes, sealingAt(end))
 	w.run(20 * time.Second)
-	w.nodes[1].kill()
-	running := slices.Concat(w.nodes[:1], w.nodes[2:])
+	for _, i := range append(alsoDown, 1) {
+		w.nodes[i].kill()
+	}
+	running := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.env == nil })
 	w.setNetwork(running, func(n *network.Network) { n.Producers, n.Retired = producers, nil })
 	w.run(20 * time.Second)
 	missed := w.nodes[0].publish(100)
@@ -253,6 +267,29 @@ func TestSealEndsThoughTrustedNodesChange(t *testing.T) {
 	}
 }
 
+func TestSealEndsByOneWitnessAgainstAnEarlierSeal(t *testing.T) {
+	t.Parallel()
+	w, missed := missReturn(t, 4)
+	w.nodes[3].restart(memfs.New())
+	w.nodes[4].restart(nil)
+	w.nodes[1].restart(nil)
+	w.until(20*time.Second, "both have the later block", func() bool { return w.nodes[1].holds(missed) && w.nodes[4].holds(missed) })
+}
+
+func TestSealEndsThoughTheVotersKeepChanging(t *testing.T) {
+	t.Parallel()
+	w, missed := missReturn(t)
+	n := w.nodes[1]
+	n.restart(nil)
+	for i := range 200 {
+		w.setNetwork([]*node{n}, func(lists *network.Network) { lists.Voters = []ident.Key{w.nodes[i%2].key} })
+		w.run(oneWay)
+	}
+	if !n.holds(missed) {
+		t.Error("the node lacks the later block")
+	}
+}
+
 func TestSealEndsOnceItsLastWitnessesAreBack(t *testing.T) {
 	t.Parallel()
 	w, missed := missReturn(t)
@@ -276,14 +313,14 @@ func TestSealOutlastsAnEarlierReturn(t *testing.T) {
 	w.setNetwork(w.nodes, func(n *network.Network) { n.Producers, n.Former = n.Former, nil })
 	w.run(20 * time.Second)
 	w.isolate(4, 5, 6, 7)
-	forged := w.extend(end, 1, w.nodes[4:])[0]
+	forged, backup := w.extend(end, 1, w.nodes[4:])[0], w.nodes[3].disk.Clone()
 	w.setNetwork(w.nodes[:4], sealingAt(end))
 	w.run(20 * time.Second)
 	w.setNetwork(w.nodes, func(n *network.Network) { *n = former })
-	w.nodes[3].restart(memfs.New())
+	w.nodes[3].restart(backup)
 	w.isolate()
 	w.redial()
 	if w.run(time.Minute); w.nodes[1].holds(forged) || !w.nodes[3].holds(forged) {
-		t.Errorf("the sealed node holds the thief's block: %v; the one with a new disk: %v", w.nodes[1].holds(forged), w.nodes[3].holds(forged))
+		t.Errorf("the sealed node holds the thief's block: %v; the restored one: %v", w.nodes[1].holds(forged), w.nodes[3].holds(forged))
 	}
 }

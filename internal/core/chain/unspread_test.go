@@ -85,29 +85,70 @@ func TestLostParent_ThatNeverSpreadIsNoGapOnANodeThatWasAway(t *testing.T) {
 	}
 }
 
+// prunedApart has the last nodes hold only the replacement, and return once the others have pruned the original.
+func (o *orphaned) prunedApart(count int) {
+	away, running := o.nodes[len(o.nodes)-count:], o.nodes[1:len(o.nodes)-count]
+	o.isolate(indexesOf(away)...)
+	o.give(o.replacement, away...)
+	for _, n := range away {
+		n.kill()
+	}
+	o.give(o.original, running...)
+	o.run(window)
+	o.give(o.child, running...)
+	o.run(untilPruned - window)
+	o.isolate()
+	for _, n := range away {
+		n.restart(nil)
+	}
+	o.ready(away...)
+}
+
 func TestLostParent_ThatPeersHavePrunedIsAGap(t *testing.T) {
 	t.Parallel()
-	for name, others := range map[string]int{"most": 0, "one": 3} {
-		t.Run(name, func(t *testing.T) {
-			o := newOrphaned(t)
-			away, running := o.nodes[5-others:], o.nodes[1:5-others]
-			o.isolate(indexesOf(away)...)
-			o.give(o.replacement, away...)
-			for _, n := range away {
-				n.kill()
-			}
-			o.give(o.original, running...)
-			o.run(window)
-			o.give(o.child, running...)
-			o.run(untilPruned - window)
-			o.isolate()
-			for _, n := range away {
+	for name, scene := range map[string]func(*orphaned){
+		"by most": func(o *orphaned) { o.prunedApart(1) },
+		"by one":  func(o *orphaned) { o.prunedApart(4) },
+		"by one that has gone": func(o *orphaned) {
+			o.prunedApart(4)
+			o.run(time.Minute)
+			o.nodes[1].kill()
+			for _, n := range o.nodes[2:] {
 				n.restart(nil)
 			}
-			if o.ready(away...); !o.readsAGap() {
+			o.run(time.Minute)
+		},
+		"by no trusted node": func(o *orphaned) {
+			o.trust(o.nodes[3:5]...)
+			o.prunedApart(3)
+		},
+		"beyond a sentry": func(o *orphaned) {
+			o.reader.sentry, o.reader.nat = o.nodes[4], true
+			o.walled = func(i, j int) bool { return max(i, j) == 5 && min(i, j) != 4 }
+			o.reader.restart(nil)
+			o.run(10 * time.Second)
+			o.prunedApart(2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOrphaned(t)
+			if scene(o); !o.readsAGap() {
 				t.Error("no gap")
 			}
 		})
+	}
+}
+
+func TestLostParent_ThatNeverSpreadIsNoGapBehindASentry(t *testing.T) {
+	t.Parallel()
+	o := newOrphaned(t)
+	o.reader.sentry, o.reader.nat = o.nodes[4], true
+	o.reader.restart(nil)
+	o.run(10 * time.Second)
+	o.give(o.child, o.nodes[1:]...)
+	o.give(o.replacement, o.nodes[1:]...)
+	if o.run(untilPruned); o.readsAGap() {
+		t.Error("a gap")
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 // MaxKeyEnds is how many ends of one key a KeysWord has at most.
 const MaxKeyEnds = 16
 
+// MaxReturns is the most that a KeyState counts.
+const MaxReturns = 31
+
 // KeysQuery is the query of WordKeys. It asks for the keys whose states have changed since a revision of one run.
 type KeysQuery struct{ Run, After uint64 }
 
@@ -88,8 +91,10 @@ type KeyState struct {
 	Key ident.Key
 	// Withdrawn takes back all that was said of the key, and Sealed says that the signer's own lists seal it.
 	Withdrawn, Sealed bool
-	// Returned says that the key has been a producer since the last seal that the signer knows of.
-	Returned bool
+	// Inherited says that the key left while the signer ran a release that counts no returns.
+	Inherited bool
+	// Returns is how many seals the key has come back from as a producer, as far as the signer knows, and at most MaxReturns.
+	Returns uint8
 	// OpenSeconds is how much longer the key stays open on the signer.
 	OpenSeconds uint32
 	Ends        []KeyEnd
@@ -97,7 +102,7 @@ type KeyState struct {
 
 // Sum returns a hash of the state. It leaves out OpenSeconds, which changes by itself.
 func (s *KeyState) Sum() uint64 {
-	return hash64(Marshal(&KeyState{Key: s.Key, Withdrawn: s.Withdrawn, Sealed: s.Sealed, Returned: s.Returned, Ends: s.Ends}))
+	return hash64(Marshal(&KeyState{Key: s.Key, Withdrawn: s.Withdrawn, Sealed: s.Sealed, Inherited: s.Inherited, Returns: s.Returns, Ends: s.Ends}))
 }
 
 // FactSum returns what one agreed fact adds to KeysWord.Agreed. It hashes a KeysWord of the first release that has nothing but that fact.
@@ -176,7 +181,15 @@ func codeKeyState(c *coder, s *KeyState) { s.code(c) }
 
 func (s *KeyState) code(c *coder) {
 	c.fixed(s.Key[:])
-	c.flags(&s.Withdrawn, &s.Sealed, &s.Returned)
+	flags := s.Returns << 3
+	for bit, set := range [...]bool{s.Withdrawn, s.Sealed, s.Inherited} {
+		if set {
+			flags |= 1 << bit
+		}
+	}
+	if u8(c, &flags); c.direction == reading {
+		s.Withdrawn, s.Sealed, s.Inherited, s.Returns = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags>>3
+	}
 	varint(c, &s.OpenSeconds)
 	list(c, &s.Ends, func(c *coder, end *KeyEnd) {
 		varint(c, &end.Seq)

@@ -198,7 +198,7 @@ func (s *Store) notesUnwritten() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return !slices.Equal(s.space.tenures, s.writtenTenures) || s.space.cutOffUntil != s.writtenCutOff || s.index.departures.unwritten.len() > 0 ||
-		!slices.Equal(s.unspread, s.writtenUnspread)
+		!slices.Equal(s.missingParents, s.writtenParents)
 }
 
 // backed reports whether a block is taken whatever its key's share. With it the key would hold so many bytes, and leave so many free.

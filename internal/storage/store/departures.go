@@ -19,8 +19,8 @@ type departures struct {
 	byKey keyTable[*departure] // whose values never change
 	// shared is the last departure with only a term. All the keys of one change point to it.
 	shared *departure
-	// returned has the keys that have been producers since their last seals. It outlasts their entries.
-	returned keyTable[struct{}]
+	// returns counts the agreed seals that keys have come back from. It outlasts their entries.
+	returns keyTable[uint8]
 	// former is the list that NoteLists last saw. notOnlyFormer has the keys that then had a state for another reason, and is nil before its first call.
 	former, notOnlyFormer []ident.Key
 	change                *listChange // nil once all its keys are reviewed
@@ -45,8 +45,8 @@ type storedDepartures struct {
 	Terms     []storedTerm      `json:"terms,omitempty"`
 	Ends      []network.Retired `json:"ends,omitempty"`
 	Witnesses [][]byte          `json:"witnesses,omitempty"`
-	// Returned has those of the keys that have returned. A snapshot has all such keys.
-	Returned []ident.Key `json:"returned,omitempty"`
+	// Returns has the counts of those keys. A snapshot has all.
+	Returns map[ident.Key]uint8 `json:"returns,omitempty"`
 	// Names is what earlier releases read and write: for each time, the first eight bytes of the keys that are sealed then.
 	Names  map[time.Duration][]byte `json:"keys,omitempty"`
 	Agreed []network.Retired        `json:"agreed,omitzero"` // nil leaves it as it is
@@ -80,16 +80,20 @@ func (d *departures) set(key ident.Key, state departure) {
 	d.enter(key, state)
 }
 
-// setReturned notes a key's return, and that the journal lacks it.
-func (d *departures) setReturned(key ident.Key) {
-	d.set(key, d.of(key))
-	d.returned.set(key, struct{}{})
+func (d *departures) returnsOf(key ident.Key) uint8 {
+	count, _ := d.returns.get(key)
+	return count
+}
+
+// raiseReturns brings a key's count up to some, and notes that the journal lacks it.
+func (d *departures) raiseReturns(key ident.Key, count uint8) {
+	if count > d.returnsOf(key) {
+		d.set(key, d.of(key))
+		d.returns.set(key, count)
+	}
 }
 
 func (d *departures) enter(key ident.Key, state departure) {
-	if state.sealedForGood() {
-		d.returned.delete(key)
-	}
 	if state.SealAt == 0 {
 		d.byKey.delete(key)
 		return
@@ -115,14 +119,15 @@ func (d *departures) stored(whole bool, clock time.Duration) *storedDepartures {
 	s := &storedDepartures{Paused: max(d.writtenPaused, d.paused-max(0, d.pausedTo-clock)), revision: d.revision}
 	keys, returned, names := d.unwritten.keys(), d.unwritten.keys(), d.namesToWrite(whole)
 	if whole {
-		keys, returned = d.byKey.keys(), d.returned.keys()
+		keys, returned = d.byKey.keys(), d.returns.keys()
 	}
 	if whole || d.agreedUnwritten {
 		s.Agreed = append([]network.Retired{}, d.agreed...)
 	}
+	s.Returns = map[ident.Key]uint8{}
 	for key := range returned {
-		if d.returned.has(key) {
-			s.Returned = append(s.Returned, key)
+		if count, found := d.returns.get(key); found {
+			s.Returns[key] = count
 		}
 	}
 	places := map[term]int{}
@@ -164,8 +169,8 @@ func (d *departures) load(change heads) {
 			whole[nameOf(key)] = true
 		}
 	}
-	for _, key := range s.Returned {
-		d.returned.set(key, struct{}{})
+	for key, count := range s.Returns {
+		d.returns.set(key, count)
 	}
 	for _, end := range s.Ends {
 		state := d.of(end.Key)
@@ -205,8 +210,9 @@ func (d *departures) noteWritten(s *storedDepartures, clock time.Duration) {
 
 // newTerm returns that of a key which the table lacks. An earlier release may have known the key by its name.
 func (d *departures) newTerm(key ident.Key, clock, paused, retention time.Duration) term {
-	at := cmp.Or(d.byName[nameOf(key)], clock-paused+retention)
-	return term{Left: min(clock, at+paused-retention), SealAt: at}
+	named := d.byName[nameOf(key)]
+	at := cmp.Or(named, clock-paused+retention)
+	return term{Left: min(clock, at+paused-retention), SealAt: at, Inherited: named != 0}
 }
 
 // NoteAgreed takes the entries that most trusted nodes have added to the lists. One with only a key stands for a former key.
@@ -255,7 +261,7 @@ func (s *Store) sealsDue() bool {
 func (s *Store) storedDepartures(whole bool) *storedDepartures {
 	s.lockAllReviewed()
 	d, clock := s.index.departures, s.index.clock
-	d.byKey, d.returned, d.unwritten = d.byKey.clone(), d.returned.clone(), d.unwritten.clone()
+	d.byKey, d.returns, d.unwritten = d.byKey.clone(), d.returns.clone(), d.unwritten.clone()
 	s.mu.Unlock()
 	return d.stored(whole, clock)
 }

@@ -85,7 +85,7 @@ func (x *index) inheritDepartures() {
 		left := r.Deadline - x.window + r.Unnoticed
 		at, named := d.byName[nameOf(key)]
 		if _, known := d.find(key); !known && (named || !hadTable) {
-			d.set(key, departure{term: term{Left: left, SealAt: cmp.Or(at, left+x.retention, -1)}})
+			d.set(key, departure{term: term{Left: left, SealAt: cmp.Or(at, left+x.retention, -1), Inherited: true}})
 		}
 	}
 	d.removals = nil

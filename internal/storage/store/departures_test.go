@@ -112,21 +112,21 @@ func TestASealKeepsItsEndsUntilItsKeyIsAProducer(t *testing.T) {
 	}
 }
 
-func TestAKeysReturnIsKeptUntilItsNextSeal(t *testing.T) {
-	alice, disk := []ident.Key{st.Alice}, memfs.New()
-	sealed := network.Network{Retired: []network.Retired{{Key: st.Alice, Sealed: true}}}
-	former := network.Network{Former: alice}
-	for i, step := range []struct {
-		lists    network.Network
-		returned bool
-	}{{former, false}, {network.Network{Producers: alice}, false}, {sealed, false}, {network.Network{Producers: alice}, false}, {former, true}, {sealed, false}, {former, false}} {
-		s := openAt(t, disk, 0)
-		s.NoteLists(&step.lists, func(ident.Key) bool { return false }, 0)
-		st.Must(t, s.SyncDepartures(0))
-		disk = disk.AfterPowerLoss(rand.New(rand.NewPCG(1, 0)))
-		if got := openAt(t, disk, 0).KeyState(st.Alice); got.Returned != step.returned {
-			t.Fatalf("after step %d the state is %+v", i, got)
+func TestAKeysReturnsFromAgreedSealsAreCounted(t *testing.T) {
+	alice, disk, want := []ident.Key{st.Alice}, memfs.New(), uint8(0)
+	for _, agreed := range []bool{true, false, true} {
+		for _, lists := range []network.Network{{Retired: []network.Retired{{Key: st.Alice, Sealed: true}}}, {Producers: alice}, {Former: alice}} {
+			s := openAt(t, disk, 0)
+			if s.NoteLists(&lists, func(ident.Key) bool { return false }, 0); agreed {
+				s.NoteSealAgreed(st.Alice)
+			}
+			st.Must(t, s.SyncDepartures(0))
+			disk = disk.AfterPowerLoss(rand.New(rand.NewPCG(1, 0)))
 		}
+		if agreed {
+			want++
+		}
+		wantEqual(t, "the returns", openAt(t, disk, 0).KeyState(st.Alice).Returns, want)
 	}
 }
 
@@ -141,6 +141,7 @@ func TestDeparturesByNameGoToTheirWholeKeys(t *testing.T) {
 		s := openAt(t, disk, 0)
 		remove(s, 0, st.Alice)
 		wantEqual(t, "its time", s.SealTime(st.Alice), time.Minute)
+		wantEqual(t, "inherited", s.KeyState(st.Alice).Inherited, true)
 		st.Must(t, s.SyncDepartures(0))
 	}
 	s := openAt(t, disk, 0)

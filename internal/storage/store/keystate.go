@@ -38,8 +38,10 @@ type KeyState struct {
 	Agreed bool
 	// Trusted names the trusted nodes that were listed when the seal came.
 	Trusted NodeTags
-	// Returned says that the key has been a producer since its last seal, here or by the word of most trusted nodes.
-	Returned bool
+	// Returns is how many Agreed seals the key has come back from, here or by the word of trusted nodes.
+	Returns uint8
+	// Inherited says that the key left under an earlier release, which counted none, and has not been sealed since.
+	Inherited bool
 }
 
 // NodeTags is the first bytes of some nodes' keys, in hex.
@@ -75,6 +77,7 @@ type term struct {
 	Revocable bool          `json:"revocable,omitempty"`
 	Agreed    bool          `json:"agreed,omitempty"`
 	Trusted   NodeTags      `json:"trusted,omitempty"`
+	Inherited bool          `json:"inherited,omitempty"`
 }
 
 func (t term) sealedForGood() bool { return t.Sealed && !t.Revocable }
@@ -91,7 +94,7 @@ func (d departure) under(entries []network.Retired, revocable bool, trusted Node
 	if !d.sealedForGood() {
 		d.Sealed = len(entries) > 0 && entries[0].Sealed
 		if d.Revocable = d.Sealed && revocable; d.sealedForGood() {
-			d.Trusted = trusted
+			d.Trusted, d.Inherited = trusted, false
 		}
 	}
 	if d.sealedForGood() {
@@ -124,11 +127,11 @@ func (s *Store) KeyState(key ident.Key) KeyState {
 		return KeyState{Phase: KeyListed, SealAt: env.Never}
 	}
 	state := s.stateOf(&d)
-	state.Returned = s.index.departures.returned.has(key)
+	state.Returns = s.index.departures.returnsOf(key)
 	return state
 }
 
-// EachKeyState calls each for the keys that have left, in order, and leaves out Returned. each must not call the store.
+// EachKeyState calls each for the keys that have left, in order, and leaves out Returns. each must not call the store.
 func (s *Store) EachKeyState(each func(ident.Key, KeyState)) {
 	s.lockAllReviewed()
 	defer s.mu.Unlock()
@@ -138,7 +141,7 @@ func (s *Store) EachKeyState(each func(ident.Key, KeyState)) {
 }
 
 func (s *Store) stateOf(d *departure) KeyState {
-	state := KeyState{Phase: KeyOpen, SealAt: d.SealAt + s.index.departures.paused - s.epoch, Ends: d.ends, Revocable: d.Revocable, Agreed: d.Agreed, Trusted: d.Trusted}
+	state := KeyState{Phase: KeyOpen, SealAt: d.SealAt + s.index.departures.paused - s.epoch, Ends: d.ends, Revocable: d.Revocable, Agreed: d.Agreed, Trusted: d.Trusted, Inherited: d.Inherited}
 	if d.Sealed {
 		state.Phase = KeySealed
 	}
@@ -187,13 +190,12 @@ func (s *Store) NoteSealAgreed(key ident.Key) {
 	}
 }
 
-// NoteReturnAgreed notes that most trusted nodes state a key's return, unless it is sealed.
-func (s *Store) NoteReturnAgreed(key ident.Key) {
+// RaiseReturns brings a key's Returns up to a count.
+func (s *Store) RaiseReturns(key ident.Key, count uint8) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if d := &s.index.departures; !s.index.reviewed(key).Sealed && !d.returned.has(key) {
-		d.setReturned(key)
-	}
+	s.index.reviewed(key)
+	s.index.departures.raiseReturns(key, count)
 }
 
 // LiftSeal ends a list's seal and forgets its ends. The key gets no new time, so time has sealed it.

@@ -95,8 +95,8 @@ func (x *index) review(key ident.Key) (notOnlyFormer bool) {
 		if known {
 			x.setDeparture(key, departure{})
 		}
-		if old.sealedForGood() {
-			d.setReturned(key)
+		if old.Agreed {
+			d.raiseReturns(key, d.returnsOf(key)+1)
 		}
 		return false
 	}

@@ -6,27 +6,47 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 )
 
-// MaxUnspread bounds the blocks that NoteUnspread keeps. A forgotten one can give a needless gap.
-const MaxUnspread = 256
+// MaxMissingParents bounds the notes that NoteMissingParent keeps.
+const MaxMissingParents = 256
 
-// NoteUnspread notes that no peer has saved a block which a held one names. The next Prune writes that.
-func (s *Store) NoteUnspread(p Position) {
-	s.update(func() { s.unspread = env.AppendLatest(slices.Clone(s.unspread), MaxUnspread, p) })
+// missingParent is what peers have shown of a block that a held one names, and that the store has never had.
+type missingParent struct {
+	Position
+	// Spread says that a peer may have saved it.
+	Spread bool `json:"spread,omitempty"`
 }
 
-// Unspread reports whether NoteUnspread was given a block.
+// NoteMissingParent notes whether a peer may have saved such a block. The next Prune writes that.
+func (s *Store) NoteMissingParent(p Position, spread bool) {
+	s.update(func() {
+		s.missingParents = env.AppendLatest(slices.Clone(s.missingParents), MaxMissingParents, missingParent{p, spread})
+	})
+}
+
+// Unspread reports whether a block is known never to have been saved by a peer.
 func (s *Store) Unspread(p Position) bool {
+	_, unspread := s.MissingParent(p)
+	return unspread
+}
+
+// MissingParent reports what the notes say of a block. With a zero hash, they speak of all blocks of its number.
+func (s *Store) MissingParent(p Position) (spread, unspread bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return slices.Contains(s.unspread, p)
+	for _, note := range s.missingParents {
+		if note.Position == p || p == (Position{Producer: note.Producer, Seq: note.Seq}) {
+			spread, unspread = spread || note.Spread, unspread || !note.Spread
+		}
+	}
+	return spread, unspread && !spread
 }
 
-// ForgetSpread drops those blocks that have come after all, and those that no held block can name any more.
-func (s *Store) ForgetSpread() {
+// ForgetMissingParents drops the notes of the blocks that have come after all, and of those that no held block can name any more.
+func (s *Store) ForgetMissingParents() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.unspread = slices.DeleteFunc(slices.Clone(s.unspread), func(p Position) bool {
-		h := s.index.of(p.Producer)
-		return h.withHash(p.Seq, p.Hash) != nil || len(h.versions(p.Seq+1)) == 0
+	s.missingParents = slices.DeleteFunc(slices.Clone(s.missingParents), func(note missingParent) bool {
+		h := s.index.of(note.Producer)
+		return h.withHash(note.Seq, note.Hash) != nil || len(h.versions(note.Seq+1)) == 0
 	})
 }

@@ -37,11 +37,11 @@ type Agreement struct {
 	// changed is called after a change of Network, or of OnlyQuoted.
 	changed func()
 
-	lists      *network.Network // as the node was given them
-	listsSince env.Time
-	entries    []network.Retired // of those, or nil until ownEntries needs them
-	statement  statement
-	views      []*view // in the order of the list
+	lists        *network.Network  // as the node was given them
+	entriesSince env.Time          // when their retired keys last changed
+	entries      []network.Retired // of those, or nil until ownEntries needs them
+	statement    statement
+	views        []*view // in the order of the list
 	tally
 
 	// An initial sync waits for the agreement from waitingSince on, or that is Never. It gives up AnswerWait after patientFrom, or after most have last made progress.
@@ -78,8 +78,10 @@ func newAgreement(g ground, changed func()) *Agreement {
 
 // SetLists takes the node's own lists. It follows trust.Nodes.SetNetwork.
 func (ag *Agreement) SetLists(n *network.Network) {
+	if ag.lists == nil || !slices.Equal(ag.lists.Retired, n.Retired) {
+		ag.entriesSince = ag.node.Now()
+	}
 	ag.lists, ag.entries, ag.statement.candidates, ag.allStale = n, nil, nil, true
-	ag.listsSince = ag.node.Now()
 	old := ag.views
 	ag.views = nil
 	for _, key := range ag.node.Trust.Listed() {
@@ -126,7 +128,8 @@ func (ag *Agreement) Review() (startAgain bool) {
 			v.endComparison()
 			v.due = true
 		}
-		due := v.due || ag.Awaited() && !v.fresh && now-v.asked >= log.TickEvery || now-v.asked >= keysEvery && (ag.polls(v) || ag.awaitsOnDispute(v))
+		due := v.due || ag.Awaited() && !v.fresh && now-v.asked >= log.TickEvery || now-v.asked >= keysEvery && ag.polls(v) ||
+			ag.awaitsOnDispute(v) && (v.asked < ag.entriesSince || now-v.asked >= keysEvery)
 		if due && !v.inquiry.Open() && v.comparison == nil {
 			ag.ask(v)
 		}

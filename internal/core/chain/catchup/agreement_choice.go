@@ -185,7 +185,7 @@ func (ag *Agreement) statesSeal(key ident.Key, state store.KeyState) bool {
 // stateOf leaves out the time, which is filled in for each answer. The entries in the node's own lists, sealed or not, come before the ends
 // that it has kept or has from the others, so that a wrong end can be mended or taken back.
 func (ag *Agreement) stateOf(key ident.Key, state store.KeyState) wire.KeyState {
-	s, entries := wire.KeyState{Key: key, Sealed: ag.statesSeal(key, state)}, ag.ownEntries(key)
+	s, entries := wire.KeyState{Key: key, Sealed: ag.statesSeal(key, state), Returns: min(state.Returns, wire.MaxReturns)}, ag.ownEntries(key)
 	if s.Sealed && len(entries) == 0 {
 		entries = state.Ends
 	}
@@ -197,9 +197,9 @@ func (ag *Agreement) stateOf(key ident.Key, state store.KeyState) wire.KeyState 
 	if s.Sealed {
 		return s
 	}
-	s.Returned = state.Returned
 	for _, h := range ag.node.Store.BranchEnds(key, wire.MaxKeyEnds-len(s.Ends)) {
 		s.Ends = append(s.Ends, wire.KeyEnd{Seq: h.Seq, Hash: h.Hash, Lineage: uint64(h.Lineage())})
 	}
+	s.Inherited = state.Inherited && len(s.Ends) > 0 // so the states of idle keys are those that a joiner works out by itself
 	return s
 }

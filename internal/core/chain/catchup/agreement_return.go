@@ -4,64 +4,97 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // A seal outlasts its entries until the key is a producer again. This file is how a node that missed that list learns of it.
 
 // countReturn drops a stored seal that the trusted nodes show to have ended, and reports whether it has.
-// It also keeps a return that most of them state, so that trusted nodes hand that on to those that are listed later.
+// It also keeps the count of returns that most of them state, so that trusted nodes hand that on to those that are listed later.
 func (ag *Agreement) countReturn(key ident.Key) (lifted bool) {
 	state := ag.node.Store.KeyState(key)
-	disputed := state.Phase == store.KeySealed && len(ag.facts[key]) > 0 && !ag.agreesOnSeal(key) && !ag.listsSeal(key)
-	if lifted = disputed && (ag.witnessesPrevail(key, state) || ag.neverSpread(key, state)); lifted {
+	sealed := state.Phase == store.KeySealed
+	disputed := sealed && len(ag.facts[key]) > 0 && !ag.agreesOnSeal(key) && !ag.listsSeal(key)
+	witnessed := disputed && ag.witnessesPrevail(key, state)
+	if lifted = witnessed || disputed && (ag.earlierReleaseDenies(key, state) || ag.neverSpread(key, state)); lifted {
 		ag.node.Store.LiftSeal(key)
+	}
+	if witnessed && state.Agreed {
+		ag.node.Store.RaiseReturns(key, state.Returns+1)
 	}
 	if !disputed || lifted {
 		delete(ag.disputed, key)
 	} else if !ag.disputed[key] {
 		ag.disputed[key], ag.disputedSince = true, ag.node.Now()
 	}
-	statesReturn := func(v *view) bool { return v.whole && v.states[key] != nil && v.states[key].state.Returned }
-	if log.Count(ag.views, statesReturn) >= ag.node.Trust.Majority() {
-		ag.node.Store.NoteReturnAgreed(key)
+	var counts []uint8
+	for _, v := range ag.views {
+		// A seal that the node keeps must not take the count of a later return.
+		if e := v.states[key]; v.whole && e != nil && (e.state.Sealed || !sealed || lifted) {
+			counts = append(counts, e.state.Returns)
+		}
+	}
+	if count, _ := quorum.Median(counts, len(ag.views)); count > state.Returns {
+		ag.node.Store.RaiseReturns(key, count)
 	}
 	return lifted
 }
 
 // awaitsOnDispute reports whether a trusted node has yet to answer since a seal became disputed. No sum would show that it is back.
 func (ag *Agreement) awaitsOnDispute(v *view) bool {
-	return len(ag.disputed) > 0 && (!v.whole || v.wholeAsOf < max(ag.listsSince, ag.disputedSince))
+	return len(ag.disputed) > 0 && (!v.whole || v.wholeAsOf < max(ag.entriesSince, ag.disputedSince))
 }
 
-// heardSinceLists reports whether a view is whole, and no older than the node's lists. An older one may be from before their seal.
-func (ag *Agreement) heardSinceLists(v *view) bool { return v.whole && v.wholeAsOf >= ag.listsSince }
+// latestWord returns a trusted node's state of a key, or nil. An answer from before the node's own entries may be from before their seal, and does not count.
+func (ag *Agreement) latestWord(v *view, key ident.Key) *wire.KeyState {
+	if e := v.states[key]; e != nil && v.whole && v.wholeAsOf >= ag.entriesSince {
+		return &e.state
+	}
+	return nil
+}
 
-// witnessesPrevail reports whether more trusted nodes state a key's return than state its seal or are unheard.
-// One that states neither has no say: it may be new, or have lost its disk, or have been away.
+// countWords returns how many trusted nodes have a latest word on a key that matches.
+func (ag *Agreement) countWords(key ident.Key, match func(*view, *wire.KeyState) bool) int {
+	return log.Count(ag.views, func(v *view) bool {
+		s := ag.latestWord(v, key)
+		return s != nil && match(v, s)
+	})
+}
+
+// witnessesPrevail reports whether more trusted nodes state a return after the node's seal than state a seal after that return.
+// Any other has no say: it may be new, or have lost its disk, or have been away.
 func (ag *Agreement) witnessesPrevail(key ident.Key, state store.KeyState) bool {
-	lead := 0
+	var before, latest uint8
+	if state.Agreed { // any other may stem from an old list
+		before = state.Returns
+	}
+	witnesses := 0
 	for _, v := range ag.views {
-		switch e := v.states[key]; {
-		case !ag.heardSinceLists(v) || e != nil && e.state.Sealed:
-			lead--
-		case e != nil && (e.state.Returned || v.forgetsSeals && state.Trusted.Has(v.key)):
-			lead++
+		if s := ag.latestWord(v, key); s != nil && !s.Sealed && s.Returns > before {
+			witnesses, latest = witnesses+1, max(latest, s.Returns)
 		}
 	}
-	return lead > 0
+	return witnesses > ag.countWords(key, func(_ *view, s *wire.KeyState) bool { return s.Sealed && s.Returns >= latest })
+}
+
+// earlierReleaseDenies reports whether most trusted nodes were listed beside a seal and state none, and have run dfdd41a6 since the key left.
+// That release counts no returns, so this is all that they can say of one.
+func (ag *Agreement) earlierReleaseDenies(key ident.Key, state store.KeyState) bool {
+	denies := func(v *view, s *wire.KeyState) bool {
+		return !s.Sealed && (s.Inherited || v.forgetsSeals) && state.Trusted.Has(v.key)
+	}
+	return ag.countWords(key, denies) >= ag.node.Trust.Majority()
 }
 
 // neverSpread reports whether a seal was only ever in the node's own lists, and the key has gone on without it: most trusted nodes
 // were listed beside it, state none, and hold a later block.
 func (ag *Agreement) neverSpread(key ident.Key, state store.KeyState) bool {
-	denies := func(v *view) bool {
-		e := v.states[key]
-		return state.Trusted.Has(v.key) && ag.heardSinceLists(v) && e != nil && !e.state.Sealed
-	}
-	return !state.Agreed && log.Count(ag.views, denies) >= ag.node.Trust.Majority() && ag.holdBeyond(key, state.Ends)
+	denies := func(v *view, s *wire.KeyState) bool { return !s.Sealed && state.Trusted.Has(v.key) }
+	return !state.Agreed && ag.countWords(key, denies) >= ag.node.Trust.Majority() && ag.holdBeyond(key, state.Ends)
 }
 
 // holdBeyond reports whether most trusted nodes hold a block above a seal's highest end, or beside it. The node's latest header stands for an end that is not named.

@@ -34,7 +34,7 @@ func entryOf(s wire.KeyState, told env.Time) keyEntry {
 
 // sameState compares two states of one key, apart from their times.
 func sameState(a, b *wire.KeyState) bool {
-	return a.Withdrawn == b.Withdrawn && a.Sealed == b.Sealed && a.Returned == b.Returned && slices.Equal(a.Ends, b.Ends)
+	return a.Withdrawn == b.Withdrawn && a.Sealed == b.Sealed && a.Inherited == b.Inherited && a.Returns == b.Returns && slices.Equal(a.Ends, b.Ends)
 }
 
 // openSeconds returns how much longer the key stays open, rounded up.

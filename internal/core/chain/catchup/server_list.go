@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 const (
@@ -48,7 +49,10 @@ func (sr *Server) AnswerList(from *peer.Peer, m *wire.List) {
 			part.Expired = sr.expired(m)
 		}
 		if l := sr.logs.Find(m.Producer); l != nil && part.End {
-			part.Unsure, part.Pruned = sr.wants.Promises(l, m), len(m.Spans) > 0 && m.Spans[0].First < l.Base
+			if part.Unsure = sr.wants.Promises(l, m); len(m.Spans) > 0 {
+				part.Pruned, part.Unspread = sr.node.Store.MissingParent(store.Position{Producer: l.Key, Seq: m.Spans[0].First})
+				part.Pruned = part.Pruned || m.Spans[0].First < l.Base
+			}
 		}
 		messages, entries = append(messages, part), entries[n:]
 	}

@@ -36,6 +36,7 @@ A tester (a model) showed on real nodes that readers at the head get the needles
 
 The first version hid gaps again, as a tester (a model) showed. A site that had been cut off vouched for itself: through its sentry (`validator-behind-a-sentry-gets-no-gap`), through its two trusted nodes (`two-trusted-nodes-of-one-site-hide-a-gap`), or after a restart had forgotten the veto (`restart-forgets-that-a-parent-had-spread`).
 Now every contact can veto, a veto is stored and passed on, only a second round decides, and a sentry vouches only with its own result. `TestLostParent_ThatPeersHavePrunedIsAGap` has those three scenes, which failed before.
+And a peer that had found its copy damaged counted as one that never had it (`damaged-confirmed-parent-counts-as-unspread`). It now vetoes, unless it published the block (`TestLostParent_ThatPeersHaveFoundDamagedIsNotExcused`).
 
 To go by the time at which the child reached the node was not built. It mends only the reader that is up to date, and a node that returns also gets the child of a confirmed, expired block just then.
 
@@ -46,3 +47,5 @@ To go by the time at which the child reached the node was not built. It mends on
 ## What is left
 
 A node that gets the child only after a peer has pruned the number has no record, and gives the gap (`TestLostParent_ThatNeverSpreadIsNoGapOnANodeThatWasAway`). Its peers drop their records with the child, so to ask for those would help only in the minutes between the two prunings.
+
+The note rests on the peers' disks. If every node that saved a block loses its whole disk, and the block is replaced, readers get only the `conflict`. So do those that read inside the window.

@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 	"github.com/larkcast/larkcast/internal/storage/stream"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 // orphaned is a world whose key has four blocks. Its block 6 names an original that is replaced, and no node has any of those yet.
@@ -149,6 +151,28 @@ func TestLostParent_ThatNeverSpreadIsNoGapBehindASentry(t *testing.T) {
 	o.give(o.replacement, o.nodes[1:]...)
 	if o.run(untilPruned); o.readsAGap() {
 		t.Error("a gap")
+	}
+}
+
+func TestLostParent_ThatPeersHaveFoundDamagedIsNotExcused(t *testing.T) {
+	t.Parallel()
+	o := newOrphaned(t)
+	holder := o.nodes[1]
+	o.isolate(holder.index)
+	o.give(o.original, holder)
+	const segment = "0000000000000001.seg"
+	files, _ := holder.disk.List()
+	content, _ := vfs.ReadFile(holder.disk, files, segment)
+	holder.disk.Flip(segment, int64(bytes.LastIndex(content, o.bodies[o.original])))
+	if _, err := holder.Store.Read(o.original); err == nil {
+		t.Fatal("the damage was not found")
+	}
+	o.isolate()
+	o.redial()
+	o.give(o.replacement, o.nodes[1:]...)
+	o.give(o.child, o.nodes[1:]...)
+	if o.run(untilPruned); !o.readsAGap() {
+		t.Error("no gap")
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 // MaxMissingParents bounds the notes that NoteMissingParent keeps.
@@ -29,7 +30,8 @@ func (s *Store) Unspread(p Position) bool {
 	return unspread
 }
 
-// MissingParent reports what the notes say of a block. With a zero hash, they speak of all blocks of its number.
+// MissingParent reports what the notes say of a block, or with a zero hash of all blocks of its number.
+// One that came from a peer and was found damaged has spread too.
 func (s *Store) MissingParent(p Position) (spread, unspread bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -37,6 +39,9 @@ func (s *Store) MissingParent(p Position) (spread, unspread bool) {
 		if note.Position == p || p == (Position{Producer: note.Producer, Seq: note.Seq}) {
 			spread, unspread = spread || note.Spread, unspread || !note.Spread
 		}
+	}
+	for _, a := range s.index.of(p.Producer).aside[p.Seq] {
+		spread = spread || a.Age != 0 && (p.Hash == ident.Hash{} || p.Hash == a.Header.Hash)
 	}
 	return spread, unspread && !spread
 }

@@ -91,6 +91,18 @@ func TestSeal_AGuideIsNotAskedTheSameWithEachOffer(t *testing.T) {
 	runTheft(t, 29)
 }
 
+// A sentry starts at a checkpoint that names a thief's block, and then hears of the seal. Its validator starts after the retention.
+func TestSeal_ASentryKeepsTheHeaderOfItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	runTheft(t, 781666)
+}
+
+// The key's own node starts at a checkpoint, and keeps that header before it hears of a seal with no end.
+func TestSeal_ACheckpointStandsForNoEnd(t *testing.T) {
+	t.Parallel()
+	runTheft(t, 781577)
+}
+
 func runTheft(t *testing.T, seed uint64) {
 	t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 		t.Parallel()

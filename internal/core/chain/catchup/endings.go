@@ -181,6 +181,8 @@ func (es *Endings) reviewShown() {
 		closed := es.closures.Of(l)
 		if es.Permits(l, closed.shown) {
 			es.logs.KeepLatest(l, closed.shown)
+		} else if l.Base > 1 { // the base may have risen on it, and other nodes' bases need a header too
+			es.node.Store.KeepWitness(closed.shown)
 		}
 		closed.shown = nil
 	}

@@ -102,8 +102,7 @@ func (es *Endings) missingEnd(l *log.Log, seq uint64) *network.Retired {
 	p := es.proofOf(l)
 	for _, end := range l.Retired {
 		seen := len(p.links[end.Seq-1])+len(p.links[end.Seq-2]) > 0 || slices.ContainsFunc(es.node.Store.Between(l.Key, end.Seq-1, end.Seq), linkOf(end).leadsTo)
-		pruned := end.Seq < l.Base && !es.node.Store.Leases.Spared(l.Key, end.Seq)
-		if end.Seq > seq+1 && !seen && !pruned {
+		if end.Seq > seq+1 && !seen && !es.hasPruned(l, end.Seq) {
 			return &end
 		}
 	}

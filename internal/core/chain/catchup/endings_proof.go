@@ -91,7 +91,7 @@ func (es *Endings) proofOf(l *log.Log) *proof {
 		roots = append(roots, linkOf(r))
 	}
 	// Under a list's seal, a header whose block the node never had may be a thief's.
-	if h := es.logs.Latest(l); h != nil && l.Retired == nil && (!l.Sealed || h.Seq < l.Base || es.node.Store.Judged(h)) {
+	if h := es.logs.Latest(l); h != nil && l.Retired == nil && (!l.Sealed || es.hasPruned(l, h.Seq) || es.node.Store.Judged(h)) {
 		roots = append(roots, link{h.Seq, h.Hash, h.LongLineage()}, parentOf(h))
 	}
 	p := &es.closures.Of(l).proof
@@ -100,6 +100,12 @@ func (es *Endings) proofOf(l *log.Log) *proof {
 		p.restart()
 	}
 	return p
+}
+
+// hasPruned reports whether a number lies below the base because it has expired here, and not by a checkpoint or peers' word.
+func (es *Endings) hasPruned(l *log.Log, seq uint64) bool {
+	s := es.node.Store
+	return seq < s.Base(l.Key) && !s.Leases.Spared(l.Key, seq)
 }
 
 // restart forgets all that the walk has found below its roots.

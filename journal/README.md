@@ -440,9 +440,11 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `renew-relayed-receipts` | `c507336a` | [relayed-replica-counts-twice](bugs/relayed-replica-counts-twice.md) |
 | `seek-nothing-under-a-side-branch` | `d4289fea` | [marked-repeats-of-forked-blocks](bugs/marked-repeats-of-forked-blocks.md) |
 | `stand-in-receipts` | `102c31ef` | [full-contacts-strand-a-nat-producer](bugs/full-contacts-strand-a-nat-producer.md) |
-| `trusted-nodes-deny-an-offer` | the commit that adds it | [assumptions](assumptions.md) |
-| `no-note-for-pruned-numbers` | the commit that adds it | [pruned-end-is-called-missing](bugs/pruned-end-is-called-missing.md) |
-| `late-blocks-that-most-hold` | the commit that adds it | [sealed-keys](sealed-keys.md) |
+| `trusted-nodes-deny-an-offer` | `760989f2` | [assumptions](assumptions.md) |
+| `no-note-for-pruned-numbers` | `2b8e713b` | [pruned-end-is-called-missing](bugs/pruned-end-is-called-missing.md) |
+| `links-before-an-expired-end` | `5b75419d` | [marked-repeats-of-forked-blocks](bugs/marked-repeats-of-forked-blocks.md) |
+| `record-expired-corrections` | `5b75419d` | [expired-correction-gives-no-gap](bugs/expired-correction-gives-no-gap.md) |
+| `late-blocks-that-most-hold` | `760989f2` | [sealed-keys](sealed-keys.md) |
 | `two-trusted-holders-pass-a-seal` | `a7caf1b6` | [assumptions](assumptions.md) |
 | `whole-anchors` | `d4289fea` | [lookalike-on-a-node-without-the-first](bugs/lookalike-on-a-node-without-the-first.md), [header-version-3](header-version-3.md) |
 | `window-without-silent-peers` | the commit that adds it | [only-peer-holds-a-producer-back](bugs/only-peer-holds-a-producer-back.md) |

@@ -60,6 +60,11 @@ The first loses a confirmed block to stop a forged one, and losing nothing comes
 A third attempt refuses an untrusted offer only if [all trusted nodes but one deny the block](alternatives/trusted-nodes-deny-an-offer.patch). It stops the accomplice, and passes the first scene. But a confirmed block no longer spreads from its third holder once both trusted ones have lost their disks,
 and each offer has every node ask all trusted nodes. The holder could prove the block only with their receipts. It has none when the publish returns, so that would add a round trip and a sync to every publish.
 
+### Below a wide hole
+
+In `SealedArchiveComesBelowAWideHole` the archive offers the owner's blocks 1 to 10, and in the other run a thief's. The last header that any node keeps is 13. Its lineage covers block 10, but only through the hashes of 11 and 12, and no node has that of 11.
+So no check tells the runs apart. Nodes would have to keep a hash of each pruned block. No second reader has checked this.
+
 ## Starts
 
 Most rest on one fact: **a dead node and a cut-off one look alike.**

@@ -451,6 +451,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A removed key's blocks were stranded if they turned up after its hour](holders-return-after-the-hour.md)
 - [A joiner that still lists a sealed key takes the thief's blocks](joiner-takes-blocks-before-the-seal.md)
 - [A checkpoint past a seal hid the history](checkpoint-past-a-seal.md)
+- [An expired correction gives no gap (open)](expired-correction-gives-no-gap.md)
 - [A checkpoint just before a seal left a node with the wrong header](checkpoint-just-before-a-seal.md)
 - [A node called an end missing that it had pruned](pruned-end-is-called-missing.md)
 - [A confirmed block stayed with two trusted nodes that returned late](trusted-holders-return-after-the-seal.md)

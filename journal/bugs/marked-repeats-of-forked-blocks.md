@@ -19,4 +19,13 @@ The position names only the branch's own end, and the headers in between have ex
 [Not to seek a block where a side branch passes](../alternatives/seek-nothing-under-a-side-branch.patch) ended the repeat, and lost that reader's block (`TestAnExpiredBlockBesideAReadersSideBranchIsFetched`).
 A marked repeat is the lesser bug. [An earlier fix](../expired-forks.md#the-position-records-what-it-had) covers the ends that a reader can foresee.
 
-A second reader (a model) found that this proof needs those headers to be gone from every node. **Left to try:** ask the block's keeper for the headers up to the side branch's end, before fetching it.
+A second reader (a model) found that this proof needs those headers to be gone from every node. So a second attempt [fetches the numbers up to the side branch's end first](../alternatives/links-before-an-expired-end.patch). Its reader has had both branches, and the stand-in for the peers serves every version of a number that is asked for.
+
+| peers keep | blocks that come again, before | after |
+| --- | --- | --- |
+| The whole side branch | 1 | 0 |
+| That branch up to the record's end | 1 | 1 |
+| Both branches | 46 | 32 |
+| The first branch, and the side branch up to the record's end | 46 | 53 |
+
+It helps only if some peer has kept more of the branch than the node that made the record, and otherwise costs a search for each number, or more repeats. It was not taken.

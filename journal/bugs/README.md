@@ -795,6 +795,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [A site with most of the nodes and the bootstrap nodes tried no TCP](site-with-the-bootstrap-nodes-tries-no-tcp.md)
 - [Two nodes took each other's TCP connection](two-ends-take-each-others-connection.md)
 - [Peers without UDP put off a node's return to it](peers-without-udp-put-off-the-return.md)
+- [Full uplinks starved a node on TCP](udp-squeezes-out-a-connection.md)
 - [A downlink on TCP was overrated many times](tcp-downlink-overrated.md)
 - [A node on TCP got no block on a path of 1,400 bytes](tcp-on-a-narrow-path.md)
 - [Requests were refused when their origin had used up its handshakes](topics-use-up-the-handshakes.md)

@@ -18,7 +18,7 @@ const (
 	// heldEchoes in a row that each take heldUp longer than a round trip lower the rate. A retransmission takes less. With 1.5 s, a slow link was
 	// flooded for too long to recover (journal/tcp.md).
 	heldEchoes, heldUp = 3, 300 * time.Millisecond
-	// A prompt echo raises the rate to firstStep times what has arrived, and to laterStep times once the rate has been cut.
+	// A prompt echo raises the rate by a factor of firstStep, or of laterStep once it has been cut, to at most firstStep times what has arrived.
 	firstStep, laterStep = 2, 1.2
 )
 
@@ -80,7 +80,7 @@ func (e *Estimator) onEcho(from *peer.Peer, id uint16) {
 			step, rate = laterStep, min(rate, e.rateSince(o.before))
 		}
 		if s.held, s.most = 0, 0; delay < heldUp/2 {
-			d.rate = max(d.rate, min(step*min(rate, d.rate), d.limit, maxUnverified))
+			d.rate = max(d.rate, min(step*d.rate, firstStep*rate, d.limit, maxUnverified))
 		}
 	} else if s.held, s.most = s.held+1, max(s.most, rate); s.held == heldEchoes {
 		d.rate, s.held, s.most, s.wasCut = min(d.rate, max(laterStep*s.most, minRate)), 0, 0, true

@@ -136,8 +136,8 @@ func (e *Estimator) onMarkAnswered(from *peer.Peer, id uint16) {
 	}
 	r := &d.round
 	r.bytes, r.answers = r.bytes+bytes, r.answers+1
-	// A lost segment holds up all behind it for up to a second round trip, which is no queue.
-	switch delay := now - m.at - base - 2*from.SchedDelay(); {
+	// A lost segment holds up all behind it for up to a second round trip, which is no queue. Nor is the answer's wait on its way back.
+	switch delay := now - m.at - base - 2*from.SchedDelay() - from.NeighbourLag.Backlog(); {
 	case delay < shortDelay+base/2:
 		r.prompt++
 	case m.backlogged && (delay > longDelay+base || d.caution > 1):

@@ -17,6 +17,9 @@ const (
 	// longestRoomWait is how long a run waits for room. It is then given back to its sender, like one that exceeds
 	// 1/roomShare of its lane's limit.
 	longestRoomWait, roomShare = 4 * time.Second, 4
+	// UDP at the link's whole rate keeps its queue full, and TCP then backs off. So while a run has waited for room for squeezedAfter, UDP is
+	// paced at udpShare, and for squeezedFor beyond that. Less lets one slow or lying peer take more of the link from the others.
+	squeezedAfter, squeezedFor, udpShare = 200 * time.Millisecond, time.Second, 0.85
 )
 
 // room is the bytes that a connection still takes. The host is asked again at until.
@@ -56,4 +59,16 @@ func (s *Scheduler) holdForRoom(w *waiting) {
 	}
 	f, l := s.flows.of.Of(w.To), w.lane()
 	s.hold(w, f, roomLife, s.Env.Now() >= w.roomBy || f.held[l] > policy[l].limit/roomShare)
+}
+
+// noteStillHeld takes a run that goes on waiting for room.
+func (s *Scheduler) noteStillHeld(w *waiting) {
+	if now := s.Env.Now(); w.roomBy-now < longestRoomWait-squeezedAfter {
+		s.flows.squeezedUntil = now + squeezedFor
+	}
+}
+
+// yieldsToTCP reports whether a run is to be paced at udpShare. A train must show the whole link.
+func (s *Scheduler) yieldsToTCP(next *place) bool {
+	return s.Env.Now() < s.flows.squeezedUntil && !next.to.TCP && next.Pace == 0
 }

@@ -54,3 +54,23 @@ func TestCatchUpWaitsForRoomAndHoldsUpNoPush(t *testing.T) {
 		t.Errorf("with room for both, %d have left", len(l.out))
 	}
 }
+
+func TestUDPLeavesRoomForAConnectionThatStaysFull(t *testing.T) {
+	l, udp := newLink(), new(peer.Peer)
+	l.to.TCP, l.RoomFor = true, func(netip.AddrPort, wire.Class) int { return 0 }
+	l.Send(l.to, wire.Live, full)
+	for range 8000 {
+		l.Send(udp, wire.Live, full)
+	}
+	for second, want := range []int{880, 850, 850, 850, 850, 1000} { // the run is given up after 4 s
+		l.out = nil
+		for range 1000 {
+			l.Env.FireTimers()
+			l.Pump()
+			l.Env.SetClock(l.Env.Now()+time.Millisecond, time.Time{})
+		}
+		if len(l.out) < want-5 || len(l.out) > want+5 {
+			t.Errorf("%d datagrams have left in second %d, want %d", len(l.out), second, want)
+		}
+	}
+}

@@ -20,6 +20,8 @@ type flows struct {
 	of    peer.Slot[flow]
 	held  []*waiting
 	timer *env.Timer
+	// squeezedUntil is when UDP ceases to leave room for a full connection.
+	squeezedUntil env.Time
 }
 
 type flow struct {
@@ -94,6 +96,7 @@ func (s *Scheduler) releaseFlows() {
 			return false
 		}
 		if s.Env.Now() < w.roomBy && s.lacksRoom(w) {
+			s.noteStillHeld(w)
 			s.flows.timer.Within(roomLife)
 			return false
 		}

@@ -38,36 +38,48 @@ func publishAsTold(ctx context.Context, m *nodetest.Member, size int) (refusals 
 
 func TestSmallerBlocksDoNotKeepALargeOneOverTheRateLimit(t *testing.T) {
 	t.Parallel()
-	nodetest.Virtual(t, func(t *testing.T) {
-		m := rated(t, 1<<20)
-		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-		var small sync.WaitGroup
-		defer small.Wait()
-		defer cancel()
-		for range 2 {
-			small.Go(func() {
-				for ctx.Err() == nil {
-					_, _ = publishAsTold(ctx, m, 200<<10)
-				}
-			})
-		}
-		for range 2 {
-			if refusals, err := publishAsTold(ctx, m, 2<<20); err != nil {
-				t.Fatalf("after %d refusals: %v", refusals, err)
-			}
-		}
-	})
+	nodetest.Virtual(t, func(t *testing.T) { amidSmallerBlocks(t, rated(t, 1<<20), 2<<20, 200<<10) })
 }
 
-// wideBehindAWaiter publishes a block of the largest size while a smaller one waits for the rate, on a node with so many keys.
-func wideBehindAWaiter(t *testing.T, keys int) {
+func TestSmallerBlocksDoNotKeepAWideOneOverTheRateLimit(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) { amidSmallerBlocks(t, wideWithKeys(t, 1), larkcast.MaxBlockSize, 2<<20) })
+}
+
+// amidSmallerBlocks publishes two large blocks, while two other callers keep the key over its rate.
+func amidSmallerBlocks(t *testing.T, m *nodetest.Member, large, small int) {
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	var others sync.WaitGroup
+	defer others.Wait()
+	defer cancel()
+	for range 2 {
+		others.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = publishAsTold(ctx, m, small)
+			}
+		})
+	}
+	for range 2 {
+		if refusals, err := publishAsTold(ctx, m, large); err != nil {
+			t.Fatalf("after %d refusals: %v", refusals, err)
+		}
+	}
+}
+
+// wideWithKeys returns a node that signs for so many keys. They may publish blocks of the largest size, and 8 MiB a second.
+func wideWithKeys(t *testing.T, keys int) *nodetest.Member {
 	net := nodetest.New(t, 1)
 	for _, signer := range net.ListProducers(keys - 1) {
 		net.Members[0].Config.Signers = append(net.Members[0].Config.Signers, signer)
 	}
 	net.Network.MaxBlockBytes, net.Network.Limits.BlockBytesPerSecond = larkcast.MaxBlockSize, 8<<20
 	net.Write()
-	m := net.StartAll()[0]
+	return net.StartAll()[0]
+}
+
+// wideBehindAWaiter publishes a block of the largest size while a smaller one waits for the rate, on a node with so many keys.
+func wideBehindAWaiter(t *testing.T, keys int) {
+	m := wideWithKeys(t, keys)
 	m.MustPublish(nodetest.Random(larkcast.MaxBlockSize))
 	publish := func(size int) error {
 		_, err := m.PublishDraft(t.Context(), larkcast.Draft{Body: nodetest.Random(size), Patience: time.Minute})

@@ -21,19 +21,23 @@ This page has the rest.
 | `TestAGuardWhoseBurstIsAFewStripesBreaksNoPromise` | It is unchanged, but passes at a burst of 60 by its seed: 31 of 96 fail on `9db42db7`, and 56 with [an earlier wait](cheap-meetings.md#a-new-network-keeps-the-later-wait) that was taken back. A marked test tries more seeds. | Trace why the first half second of a load matters. |
 | `TestADownlinkThatRecoversIsFilledWithinTwoSeconds` | It is unchanged, but passes by its four seeds: of 24, the block took over 2.4 s on ten at `9db42db7`, and on seven with that earlier wait. It takes about 0.4 s with no fall. A marked test tries more seeds. | Find the new rate in fewer trains. |
 | The open causes `unknown-address`, `udp-lost` and `members-gone` | Their seeds began to pass, though nothing had fixed them. The first two gained the same faults with more features, which still fail. For the third, about 90 such variants passed. It has a marked test of its own, which puts off the faults of `181002872` in small steps, and `501500131s` is no longer run. | Give each a test that does not rest on timing. |
-| The delivery schedules 156 and 200 | Each is skipped from one exact failure on, a false gap in 200, and nothing fails once that is cured. | Fix those bugs. |
-| `TestLostParent_ThatWasReplacedIsAGap` | Two cases that forbade a needless gap now demand it. A marked test forbids it for one of them, so both cannot pass. | [Tell the two histories apart.](bugs/pending-replacement-hides-a-gap.md) |
+| Schedule `231k`, which is new | It may be late, and ready while behind, which is a wrong answer. Nothing fails once that is cured, and no other test shows the cause. The list now matches such a seed by its rules alone, which is the same for `9754u`. | Give the cause a marked test. |
+| The sweeps with one node on TCP, which are new | Unless it is a wrong answer, a rule is excused in the whole run if the same schedule on UDP breaks it anywhere. That failure on UDP is only printed. | Compare by node and block. |
+| A gap in the simulator, for a number of which the reader has had a version | It passes if the reader lacks any other version that was not to be had, even one that never left its producer. In `603000252` that gap is true. The chain's own tests forbid it where the node can know. | Excuse only a version that a peer has saved, or a block has named. |
 | `TestRetry_AFirstTryOutlastsARestart` | It is marked again, and two tests of the reverted file are gone. | Keep a first try in a way that no backup carries. |
 | The stream's base64; an entry of the answers; the index's memory | Base64 is compared only below 600 bytes, where votes have up to 1,024. An entry may take 120 bytes, from 87. Only packed blocks are measured. | Compare longer votes, and measure young blocks too. |
 | Blocks below a checkpoint | No test fails if `noteLostParents` strands them before a search has ended. | Add one. |
 
 ## Changed with the rule
 
-- Not yet read by a second model: after a brief pause the checker demands readiness in a minority only until the node's clock jumps ahead by 15 s or more, or it is alone for 8 s. The protocol excuses only the initial sync that follows the pause.
-  A gap is not held against a version that the application has had, if it lacks another of that number. That one is judged as before: in `603000252` no disk had it.
-  `TestPeersInAMinorityAreAQuorumOnlyAfterABriefPause` has four more nodes that never get ready, and must still be caught. The checker also [judges a heal](bugs/checker-blames-healed-nodes.md) of a real run at its next edge.
-- With [cheaper meetings](cheap-meetings.md), and not yet read by a second model: a test's `alter` sees each message of a bundle. `skippingWorld` keeps the old blocks from the nodes with a checkpoint, which could fetch them by chance.
-  `TestMeasuredSpeedsSlowTheInboundQueuesOfSomeMachines` times a packet on each link, since its p99 rested on one machine's luck. `TestANodeThatLagsCallsTheCrawlSlowlyAndSaysSo` checks the pace in place of the window.
+- After a brief pause the checker demands readiness in a minority only until the node's clock jumps ahead by 15 s or more, or it is alone for 8 s. The protocol excuses only the initial sync that follows the pause.
+  `TestPeersInAMinorityAreAQuorumOnlyAfterABriefPause` has four more nodes that never get ready, and must still be caught.
+- The checker [judges a heal](bugs/checker-blames-healed-nodes.md) of a real run at its next edge. That changes nothing in the simulator, and only lets a node be unready while it lacks an overdue block.
+- With [cheaper meetings](cheap-meetings.md), a test's `alter` sees each message of a bundle. `skippingWorld` keeps the old blocks from the nodes with a checkpoint, which could fetch them by chance. Both keep the scenes as they were meant.
+  `TestMeasuredSpeedsSlowTheInboundQueuesOfSomeMachines` times a packet on each link, since its p99 rested on one machine's luck, and so bounds the fastest, the median and the slowest. `TestANodeThatLagsCallsTheCrawlSlowlyAndSaysSo` checks the pace in place of the window, to within eight dials.
+- Two tests of streams no longer take a peer for one that shares no connection. One now ends the shared connection itself, and still uses up the handshakes.
+- `TestRetiredTooEarlyWithoutTrustedNodes` has a larger scene. The old one, which was marked, passes too. `TestNoGapGoesBeyondARetiredEnd` keeps the later blocks from its node, and asserts the same.
+- The clients' record excuses no node of the last release, and the delivery schedules no seed. The simulator's TCP has real connections and queues. All three are stricter.
 - With `confirmations = 0`, the audit and the lab take one ready peer for a quorum, as the product does.
 - Under a seal that names no end, a joiner must now lack the true blocks, say so, and get them once an end is named. The case "an end, then a bare seal" was dropped with that change. It hid a bug, and is back in `TestSealsWrongEndCanBeReplaced`.
 - In the delivery schedules, a header without a body no longer makes a gap false, where the reader's node needs the body.
@@ -42,6 +46,28 @@ This page has the rest.
 - An origin's ninth link to a topic is taken while places are free.
 - Two tests publish their 20 to 30 MB in parts, since a burst is now held back. Their assertions are the same.
 - H6's test of a fork below a checkpoint has peers that answer its search.
+
+## Dropped with a fix, and brought back
+
+- `TestScaleDown_OtherPeersCountThoughLeaversFillTheMemory` lost its mark with a new scene. The old scene, a stored memory of only leavers, still hangs. It is marked again under another name, and has a row.
+- The test of CometBFT's gossip lost its messages without a stamp, which a peer of `dfdd41a6` can still send.
+- The seed `502000013vrlstxu` left the open causes, and was in no list that must pass.
+
+## Changes before `dfdd41a6` that had no second reader
+
+A model that wrote none of them has now read these.
+
+| change | verdict |
+| --- | --- |
+| The packages in virtual time are raced on one processor (`54e6c884`). | Weaker, and it must stay. With Go 1.26.8, eight goroutines that select on a due timer in one bubble crash the detector in 5 of 5 runs with `-cpu 8`, and in none with `-cpu 1`. `TestHeavyBlocksArriveWholeWhileNodesFail` races the sender, the openers and the workers on four processors in real time. It casts no votes. |
+| A late count of votes was marked as a known bug (`0eef2825`). | No test became weaker. The bug is [still open](bugs/owed-votes-counted-late.md), and has its row. |
+| One waiter replaced the competing callers beside a wide block (`69f9899a`). | That was right for the marked test, which passed by chance. It also dropped the case with one key, which passes 30 of 30 runs, and is back. |
+| The guard against timer loops counts from the ninth round (`297fca9e`). | Right. A loop has rounds without end, so each is still caught, only eight rounds later. Its test is unchanged. |
+| `08eb1683`, `1232e961` and `2c43d056` | The triage found none of them weaker. They were not read again. |
+
+## Slow tests
+
+About 180 tests, and most seeds of the quick sweeps, [run only with `-long`](../docs/contributing/tests.md#slow-tests). CI runs each as before, and races the same ones.
 
 ## One acceptance script
 

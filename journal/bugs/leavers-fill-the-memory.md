@@ -25,6 +25,7 @@ Neither was built.
 
 `TestScaleDown_BootstrapNodesCountThoughLeaversFillTheMemory` and `TestScaleDown_OtherPeersCountThoughLeaversFillTheMemory`, which failed before.
 The second used to plant the memory in the store. It now lets 65 of 69 nodes leave, and restarts twice. The tester's script passes with 110 real nodes and one bootstrap node.
+The planted memory is what `dfdd41a6` leaves behind, and still hangs: `TestScaleDown_AStoredMemoryOfOnlyLeaversNeedsNoOperator` is expected to fail.
 
 ## Cost
 

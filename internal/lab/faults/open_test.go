@@ -48,7 +48,6 @@ var chanceFailures = map[string][]check.Rule{
 	"9754u": {check.RelayMean},
 	// The connection between two nodes dies twice in 4 s, and a burst of loss takes the next five SYNs. They are apart for 9 s.
 	"231k": {check.Late, check.ReadyBehind},
-	// Lost blocks are signed again beyond a partition. When it heals, the first is saved a moment before the others, and looks like a fork.
 }
 
 func TestSchedulesThatAreStillOpen(t *testing.T) {

@@ -790,6 +790,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Two sentries choked a validator on TCP](two-sentries-choke-a-validator-on-tcp.md)
 - [Catch-up piled up before a TCP connection](catch-up-piles-up-before-a-connection.md)
 - [The surplus of a push waited in many connections](surplus-waits-in-many-connections.md)
+- [A pull that waited behind a retransmission was asked of another peer](pull-on-tcp-is-asked-twice.md)
 - [A producer on TCP overfilled its uplink](producer-on-tcp-overfills-its-uplink.md)
 - [A firewalled TCP port kept a publish pending](firewalled-tcp-port.md) (open for unlisted replicas)
 - [A site with most of the nodes and the bootstrap nodes tried no TCP](site-with-the-bootstrap-nodes-tries-no-tcp.md)

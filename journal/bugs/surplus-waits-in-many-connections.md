@@ -31,5 +31,5 @@ None in the simulator. In one real pair at 80 ms, a producer on 100 Mbit/s had a
 
 ## What is left
 
-A stripe or two in each connection still come, which is an eighth of a block. Where the chain takes over 90% of the link, the node falls behind.
-`TestANodeOnTCPKeepsUpOnADownlinkThatOnlyJustCarriesTheChain` is marked. No run of these had the node unready without need, as the old model did.
+A stripe or two in each connection still come, which is an eighth of a block. Where the chain took over 90% of the link, the node fell behind until it
+[stopped asking twice](pull-on-tcp-is-asked-twice.md). From 4.5 to 5.1 Mbit/s its blocks now take up to 5.5 to 8.6 s. No run had the node unready without need, as the old model did.

@@ -3,12 +3,9 @@ package faults_test
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
-	"github.com/larkcast/larkcast/internal/lab/longtest"
-	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
 
 // dueToTCP returns the violations of a schedule with one node on TCP, without those of the rules that its control on UDP breaks too.
@@ -34,14 +31,4 @@ func dueToTCP(t *testing.T, s schedule, violations []check.Violation) []check.Vi
 // Catch-up piled up before a connection, where the scheduler did not see it. In 122fk a second silent death waited for the pause after the first.
 func TestSchedulesWithOneNodeOnTCP(t *testing.T) {
 	sweepList(t, named("118fk", "122fk", "153fk", "101fk", "157fk"))
-}
-
-// The surplus that waits in the senders' connections when the node says Done still comes, where a full link would drop it on UDP.
-// The chain takes 4.4 Mbit/s with its headers.
-func TestANodeOnTCPKeepsUpOnADownlinkThatOnlyJustCarriesTheChain(t *testing.T) {
-	longtest.Only(t)
-	isLate := func(r check.Rule) bool { return isSlow(r) || r == check.Lacking }
-	someFail(t, []string{"4.6", "4.7", "4.8", "4.9"}, isLate, func(t *testing.T, name string) []check.Violation {
-		return withOneOddLink(t, false, func(l *scenario.Link) { l.NoUDP, l.DownMbit = 1, must(strconv.ParseFloat(name, 64)) }).Violations
-	})
 }

@@ -43,6 +43,7 @@ func TestANodeOnTCPKeepsUpWithNoRatesConfigured(t *testing.T) {
 		"a producer's uplink is below the guess": {true, 3, func(l *scenario.Link) { l.NoUDP, l.UpMbit = 1, 10 }},
 		"a slow downlink":                        {false, 3, func(l *scenario.Link) { l.NoUDP, l.UpMbit, l.DownMbit = 1, 2, 7 }},
 		"a downlink that is nearly full":         {false, 4, func(l *scenario.Link) { l.NoUDP, l.DownMbit = 1, 5.3 }},
+		"a downlink that only just carries it":   {false, 10, func(l *scenario.Link) { l.NoUDP, l.DownMbit = 1, 4.8 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

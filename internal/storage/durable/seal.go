@@ -29,8 +29,14 @@ func Unseal(line []byte, into any) error {
 	if want := sumOf(text); !ended || !bytes.Equal(sum, want[:]) {
 		return errors.New("its checksum does not match")
 	}
+	if plain, can := into.(plainUnmarshaler); can && plain.UnmarshalPlain(text) {
+		return nil
+	}
 	return jsonv2.Unmarshal(text, into, readOptions)
 }
+
+// plainUnmarshaler reads the usual form of its JSON faster, and reports false for any other.
+type plainUnmarshaler interface{ UnmarshalPlain(text []byte) bool }
 
 // readOptions keep the meanings of encoding/json, without the separate pass in which that checks the syntax.
 var readOptions = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsonv1.ReportErrorsWithLegacySemantics(false))

@@ -985,6 +985,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [On a stalled disk, a read of the members held up the status](status-waits-for-members.md)
 - [A list that was too long was called malformed](too-long-a-list.md)
 - [A change of members stalled the event loop (partly open)](change-of-members-stalls.md)
+- [A node inside a busy Go program took over 2 s for a block (partly open)](busy-application.md)
 
 ## CometBFT
 

@@ -7,13 +7,15 @@ import (
 	"syscall"
 	"time"
 	"unsafe"
+
+	"github.com/larkcast/larkcast/internal/host/processors"
 )
 
 // Conn returns a stream socket whose reads and writes leave the monitor asleep. It returns any other c as it is.
 func Conn(c net.Conn) net.Conn {
 	if socket, ok := c.(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err == nil {
-			return &conn{c, stream{raw, func(op string, errno syscall.Errno) error {
+			return &conn{c, stream{raw: raw, wrap: func(op string, errno syscall.Errno) error {
 				return &net.OpError{Op: op, Net: c.LocalAddr().Network(), Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(op, errno)}
 			}}}
 		}
@@ -35,7 +37,7 @@ func Pipe(f *os.File) io.ReadWriter {
 	if err != nil || f.SetDeadline(time.Time{}) != nil {
 		return f
 	}
-	return &stream{raw, func(op string, errno syscall.Errno) error { return &os.PathError{Op: op, Path: f.Name(), Err: errno} }}
+	return &stream{raw: raw, wrap: func(op string, errno syscall.Errno) error { return &os.PathError{Op: op, Path: f.Name(), Err: errno} }}
 }
 
 // OwnStdout is Pipe for the standard output, which it makes non-blocking. So no other process may share that, and it is called once.
@@ -51,7 +53,11 @@ type stream struct {
 	raw syscall.RawConn
 	// wrap returns the error that the standard library would.
 	wrap func(op string, errno syscall.Errno) error
+	// inBody says that the last read has brought bodyRead bytes, so that more are likely to follow.
+	inBody bool
 }
+
+const bodyRead = 4096
 
 func (s *stream) Read(b []byte) (n int, err error) {
 	if len(b) == 0 {
@@ -60,6 +66,11 @@ func (s *stream) Read(b []byte) (n int, err error) {
 	var errno syscall.Errno
 	err = s.raw.Read(func(fd uintptr) bool {
 		n, errno = transfer(syscall.SYS_READ, fd, b)
+		if errno == syscall.EAGAIN && s.inBody && processors.Crowded() {
+			processors.Nap() // the sender refills the socket at once, and the poller would queue this goroutine behind all
+			n, errno = transfer(syscall.SYS_READ, fd, b)
+		}
+		s.inBody = n >= bodyRead
 		return errno != syscall.EAGAIN
 	})
 	if err = s.failure("read", err, errno); err == nil && n == 0 {

@@ -23,7 +23,7 @@ Applying a change as several smaller ones was not built: a key would be in no li
 
 ## What is left
 
-A key with a history costs about 25 µs in the turn, and so does each named end of a sealed key, which gets a history and a log. So over about 10,000 of those pass 0.25 s: 70,000 sealed ends took 2 s.
+A key with a history costs 15 to 30 µs in the turn, and so does each named end of a sealed key, which gets a history and a log. So over about 10,000 of those pass 0.25 s: 70,000 sealed ends took 1 s, and 2 s beside 600,000 former keys.
 Opening them over several turns needs the chain to know that a key may still lack its log. That was not built.
 
 ## Test

@@ -57,7 +57,7 @@ All 540,000 had passed the window while it was down, so that took 0.6 s. A binar
 | row | what stands in the way |
 | --- | --- |
 | Memory at 1,000 blocks a second | 5.4 million blocks in 512 MB is 95 bytes each, and hash, roots and signature alone take 128. It needs [headers on the disk](packed-index.md#the-design). |
-| No single budget of memory | The bounds add up to more than any one figure: 256 MiB of shreds, 96 of unsaved bodies, 96 of request bodies and 64 of answers are 512 before garbage. No run above filled more than two of them. |
+| No single budget of memory | The bounds add up to more than any one figure: 256 MiB of shreds, 96 of unsaved bodies, 96 of request bodies and 64 of answers are 512 before garbage. |
 | Readers share 27,000 events a second | 1,000 readers of 100 blocks a second need 100,000, which is four cores. |
 | A valid block behind 64 MiB of rejected ones | Its confirmation covers its predecessors, and one copy of those takes 27 s at 20 Mbit/s. |
 | Busy keys take the others' room | [Five attempts](sealed-keys.md#room-on-the-disk-four-failed-attempts) failed. None was added. |

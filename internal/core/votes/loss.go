@@ -93,10 +93,10 @@ func (l *losses) of(index, wall uint64) *slotCounts {
 // closed reports whether it is time to count a slot's losses. An owed slot from before the node's first period stays open,
 // since no later comparison would find them. Other slots from before the start wait for the first answer to a poll.
 func (l *losses) closed(index, wall uint64) bool {
-	if w := l.window; !w.answered && !w.narrow() && index >= w.firstUntold() && index < w.heldStart()>>slotBits && !w.owes(index) {
+	if w := l.window; !w.answered && !w.narrow() && index >= w.firstUntold() && index < w.heldStart()>>slotBits && !w.owesReaders(index) {
 		return false
 	}
-	return index < before(wall, Window+grace)>>slotBits && (periodOf(index) >= periodOf(l.window.heldStart()>>slotBits) || !l.window.owes(index))
+	return index < before(wall, Window+grace)>>slotBits && (periodOf(index) >= periodOf(l.window.heldStart()>>slotBits) || !l.window.owesReaders(index))
 }
 
 // step is how far a genuine vote has come.

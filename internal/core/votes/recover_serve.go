@@ -219,11 +219,10 @@ func (w *window) firstUntold() uint64 {
 
 // poll returns the tally that asks for a peer's. It begins with the owed and untold slots, even if they are empty, so that the answer does too.
 // Such an answer has little room for the past, so every other poll leaves them out, unless the node is behind or lacking. Those show the unshown and the forwarded periods in turn.
-func (w *window) poll(end uint64, lacking bool) *wire.VoteTally {
-	w.polls++
-	from, other := min(w.withOwed(w.oldestTallied()), w.firstUntold()), w.polls%2 == 0
+func (w *window) poll(turn int, end uint64, lacking bool) *wire.VoteTally {
+	from, other := min(w.withOwed(w.oldestTallied()), w.firstUntold()), turn%2 == 0
 	if w.narrow() {
-		return w.narrowPoll(min(from, end))
+		return w.narrowPoll(turn, min(from, end))
 	}
 	if other && !lacking && w.joined && from > w.start()>>slotBits && !w.filling() {
 		from = w.oldestTallied()
@@ -232,7 +231,7 @@ func (w *window) poll(end uint64, lacking bool) *wire.VoteTally {
 		from = w.firstHeld(from, end)
 	}
 	t := w.tally(min(from, end), end)
-	if !other || !w.showRecalled(t, w.polls/2) {
+	if !other || !w.showRecalled(t, turn/2) {
 		first, to := w.periods()
 		w.withPast(t, max(first, to-min(to, pollPeriods)), to, false)
 	}
@@ -274,6 +273,17 @@ func (w *window) strand(v *wire.Vote) {
 	}
 }
 
+// firstStranded returns the first slot that has stranded votes, or zero.
+func (w *window) firstStranded() uint64 {
+	first, end := w.owed()
+	for index := first; index < end; index++ {
+		if s := w.slot(index); s != nil && len(s.stranded) > 0 {
+			return index
+		}
+	}
+	return 0
+}
+
 // abandon notes that stranded votes of a period can no longer be fetched.
 func (w *window) abandon(period uint64) {
 	w.census.sheet(period).stranded, w.forwarded.sheet(period).stranded = true, true
@@ -291,7 +301,11 @@ func (w *window) recall(period uint64) {
 // answer returns the tally that answers a poll. It also has a page of the node's past. With hearsay,
 // that takes in the votes which the node knows of and never had.
 func (w *window) answer(poll *wire.VoteTally, end uint64) *wire.VoteTally {
-	first := w.firstHeld(min(max(poll.First, w.oldestKept()), w.oldestTallied()), end)
+	first := min(max(poll.First, w.oldestKept()), w.oldestTallied())
+	if owed, _ := w.owed(); w.owes(owed) && !w.owesReaders(owed) { // nobody polls a narrow node, and no holder may be left with counts of that time
+		first = min(first, owed)
+	}
+	first = w.firstHeld(first, end)
 	if poll.Groups != wire.AllGroups {
 		return w.tallyOf(poll.Groups, first, end)
 	}
@@ -356,7 +370,7 @@ func (w *window) tallyOf(groups wire.Groups, first, end uint64) *wire.VoteTally 
 }
 
 // narrowPoll returns a narrow node's poll, from a slot on or earlier. Its slots count only the stranded votes: nobody needs others from it.
-func (w *window) narrowPoll(first uint64) *wire.VoteTally {
+func (w *window) narrowPoll(turn int, first uint64) *wire.VoteTally {
 	t := &wire.VoteTally{Poll: true, First: first, Groups: w.groups}
 	for index := w.oldestKept(); index <= w.now()>>slotBits; index++ {
 		if s := w.slot(index); s != nil && len(s.stranded) > 0 {
@@ -365,7 +379,7 @@ func (w *window) narrowPoll(first uint64) *wire.VoteTally {
 			t.Slots = append(t.Slots, wire.SlotSum{Count: uint32(len(s.stranded))})
 		}
 	}
-	w.showRecalled(t, w.polls)
+	w.showRecalled(t, turn)
 	return t
 }
 

@@ -23,7 +23,8 @@ const (
 
 // trustedPolls is how the polls of one trusted node stand.
 type trustedPolls struct {
-	due env.Time
+	due  env.Time
+	sent int
 	// summary is its latest, or has no slots.
 	summary wire.VoteTally
 	arrived env.Time
@@ -32,8 +33,9 @@ type trustedPolls struct {
 	since   env.Time
 }
 
-// pollTrusted polls the trusted nodes that are due.
-func (r *recovery) pollTrusted(tally *wire.VoteTally) {
+// pollTrusted polls the trusted nodes that are due, and asks them about some voters. Each may be the only source of votes, and is polled seldom.
+// So it has turns of its own, and every poll begins with the owed slots.
+func (r *recovery) pollTrusted(voters []wire.Listing) {
 	if r.trusted == nil {
 		return
 	}
@@ -45,6 +47,9 @@ func (r *recovery) pollTrusted(tally *wire.VoteTally) {
 		}
 		if r.intake.relay.interest.holds(p) && !slices.ContainsFunc(r.polls, func(open poll) bool { return open.peer == p }) {
 			t.due, r.polls = now+trustedPoll-idlePoll+p.Respite(), append(r.polls, poll{p, now}) // the next round may be an idlePoll later
+			t.sent++
+			tally := r.poll(t.sent, true)
+			tally.Voters = voters
 			r.out.send(p, rankControl, tally)
 		}
 	}

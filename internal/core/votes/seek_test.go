@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -168,4 +169,89 @@ func TestAVoteThatOnlyNodesWithFullUplinksHoldSpreadsAfterItsWindow(t *testing.T
 	w.expect(w.nodes[2:], []string{"x"}, 0)
 	w.run(retention)
 	w.expect(w.nodes, []string{"x"}, 1)
+}
+
+// The contacts show no votes, and the node's rounds fall so that the trusted node is polled in every other one.
+func TestTrusted_ALateVoteIsFetchedWhicheverRoundPolls(t *testing.T) {
+	t.Parallel()
+	for phase := range 8 {
+		w := newWorld(t, 3, 0)
+		n, contact, trusted := w.nodes[0], w.nodes[1], w.nodes[2]
+		trusted.Contacts = nil
+		n.Contacts, contact.Contacts = []*peer.Peer{n.view[contact]}, []*peer.Peer{contact.view[n]}
+		n.recovery.trusted = func() []*peer.Peer { return []*peer.Peer{n.view[trusted]} }
+		w.run(retention + Window + time.Duration(phase)*idlePoll/2)
+		data := w.ballot(128)
+		trusted.hear(contact, batch(contact.sign(data, trusted.wall().Add(-Window+100*time.Millisecond))))
+		w.run(retention)
+		w.expect([]*node{n}, []string{data}, 1)
+	}
+}
+
+func TestSentry_ARestartLosesNoVoteThatIsStillKept(t *testing.T) {
+	t.Parallel()
+	for _, away := range []time.Duration{6 * time.Second, 9 * time.Second, 12 * time.Second, 16 * time.Second} {
+		t.Run(away.String(), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 4, 0)
+			validator, sentry, far := w.nodes[0], w.nodes[1], w.nodes[2]
+			validator.hideBehind(w.nodes[1:2])
+			w.run(retention + Window)
+			sentry.Paused = true
+			cast := w.trickle([]*node{validator, far}, 20, away)
+			sentry.Paused = false
+			sentry.start()
+			validator.hideBehind(w.nodes[1:2])
+			w.run(tellingTime)
+			w.expect([]*node{validator, far}, cast, 1)
+			for i, n := range w.nodes {
+				if n.missed > 0 {
+					t.Errorf("the readers of node %d were told of %d votes", i, n.missed)
+				}
+			}
+		})
+	}
+}
+
+// The sentry has acked the votes and sent them back, so the validator has not given them up.
+func TestSentry_VotesThatDiedWithItAreFetchedAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 0)
+	validator, sentry := w.nodes[0], w.nodes[1]
+	validator.hideBehind(w.nodes[1:2])
+	w.run(retention + Window)
+	w.part(w.nodes[:2])
+	cast := w.vote(w.nodes[:1], 20, time.Second)
+	w.run(time.Second)
+	sentry.Paused = true
+	w.run(2 * Window)
+	sentry.Paused = false
+	sentry.start()
+	w.part(nil)
+	validator.hideBehind(w.nodes[1:2])
+	w.run(tellingTime)
+	w.expect(w.nodes[2:], cast, 1)
+}
+
+func TestStranded_VotesPassThroughHoldersThatHaveRestarted(t *testing.T) {
+	t.Parallel()
+	for name, narrowVoter := range map[string]bool{"of a holder": false, "of a narrow voter": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, narrow, holders := narrowWorld(t)
+			voter, readers := narrow[0], narrow[1:]
+			if !narrowVoter {
+				voter, holders = holders[0], holders[1:]
+			}
+			w.part([]*node{voter})
+			cast := w.voteInGroups(time.Second, voter)
+			w.run(2 * Window)
+			for _, n := range holders {
+				n.restart()
+			}
+			w.part(nil)
+			w.run(tellingTime)
+			w.expect(readers, cast[1], 1)
+		})
+	}
 }

@@ -161,9 +161,9 @@ func TestAccounts_RejectedVotesHideNoLoss(t *testing.T) {
 	rejectAndLose(t, 1)
 }
 
-// A census has counts and no sums, so this looks just like a peer that has no judge.
+// A census has counts and no sums, so by itself it looks just like that of a peer which has no judge.
 func TestCensus_RejectedVotesHideNoLossOfTheSameKey(t *testing.T) {
-	knownbug.Expect(t, "no report covers")
+	t.Parallel()
 	rejectAndLose(t)
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -166,7 +165,7 @@ func TestBridge_MembersWithoutOneLoseNothingUntold(t *testing.T) {
 // Each side has enough holders, and half of the narrow nodes name one of each.
 func TestBridge_EqualSidesWithoutOneLoseNothingUntold(t *testing.T) {
 	longtest.Only(t)
-	knownbug.Expect(t, "no report covers")
+	t.Parallel()
 	loseWithoutABridge(t, 6, true)
 }
 

@@ -17,7 +17,7 @@ const meetingTime = Window
 // no address family or transport with them, or is cut off from them alone, would have only narrow peers in common with them.
 //
 // Each narrow node therefore names one holder that it reaches, its anchor. A peer that cannot reach the anchor says so,
-// and the narrow node then takes every vote: it is a bridge.
+// and the narrow node then takes every vote: it is a bridge. One that has no room for that passes on only the counts.
 //
 // Invariant: every reachable holder reaches the anchor of each narrow neighbour, or a bridge, unless no such neighbour has room.
 // At most holdersEach nodes of a neighbourhood stay bridges, whoever asks.
@@ -26,6 +26,9 @@ type bridge struct {
 	interest *interest
 	probe    func(*peer.Peer)
 	ready    func() bool
+	// mediate passes a census between two holders. mediationDue is when a peer may next have that done.
+	mediate      func(a, b *peer.Peer)
+	mediationDue peer.Slot[env.Time]
 
 	// anchor is nil while the node holds for another reason, or reaches no holder.
 	anchor *peer.Peer
@@ -82,6 +85,10 @@ func (b *bridge) asked(by *peer.Peer, unreached uint64) {
 	case b.active || now-b.anchor.Heard < longestSilence:
 		if b.askedUntil = now + relaySetTerm; !b.active {
 			i.timer.Within(0)
+		}
+		if due := b.mediationDue.Of(by); i.window.narrow() && (!i.hasRoom() || !b.hasPlace()) && now >= *due {
+			*due = now + idlePoll
+			b.mediate(by, b.anchor)
 		}
 		return
 	default:

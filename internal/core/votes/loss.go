@@ -352,6 +352,12 @@ func (l *losses) forwards(period uint64) bool {
 	return period < l.firstPeriod() && !l.window.recent(period) && end-period <= keptPeriods
 }
 
+// mayForward is like forwards, but takes in the recent periods on a narrow node, whose polls vouch for none.
+func (l *losses) mayForward(period uint64) bool {
+	_, end := l.window.periods()
+	return l.forwards(period) || l.window.narrow() && period < end && l.window.recent(period)
+}
+
 // sheetToCompare returns the sheet with which a tally's digest of a period is compared, or nil if there is none.
 // Once a period is forwarded, every peer's counts of it are taken in, so that its voter learns what it has missed too.
 func (l *losses) sheetToCompare(tally *wire.VoteTally, period uint64) *sheet {
@@ -389,12 +395,38 @@ func (l *losses) enquire(from *peer.Peer, tally *wire.VoteTally) {
 	// Periods on which no two peers agree must not take every turn.
 	l.env.Rand.Shuffle(len(news), func(i, j int) { news[i], news[j] = news[j], news[i] })
 	for _, period := range news {
-		rows := min(questionRows+len(l.sheetToCompare(tally, period).rows), censusBurst)
-		if !l.asker.HasRoom(from) || !l.asked.Take(l.env.Now(), float64(rows), censusRate, censusBurst) {
+		if !l.mayAsk(from, l.sheetToCompare(tally, period)) {
 			break
 		}
 		l.ask(from, period, 0, !l.window.recalls(tally, period))
 	}
+}
+
+// mayAsk charges a question about a sheet, and reports whether it is within the limits.
+func (l *losses) mayAsk(p *peer.Peer, s *sheet) bool {
+	return l.asker.HasRoom(p) && l.asked.Take(l.env.Now(), float64(min(questionRows+len(s.rows), censusBurst)), censusRate, censusBurst)
+}
+
+// mediate passes the census of one period between two holders that cannot reach each other, so that each counts the other's votes.
+// It takes the latest that has ended.
+func (l *losses) mediate(a, b *peer.Peer) {
+	w := l.window
+	_, end := w.periods()
+	period := end - 1
+	if !l.mayAsk(a, w.forwarded.sheet(period)) {
+		return
+	}
+	l.ask(a, period, 0, false)
+	if l.mayAsk(b, w.forwarded.sheet(period)) {
+		l.ask(b, period, 0, false)
+	}
+	l.env.After(idlePoll, func() {
+		poll := &wire.VoteTally{Poll: true, First: w.oldestTallied(), Groups: w.groups}
+		if w.forwarded.show(poll, period); w.narrow() && len(poll.Periods) > 0 {
+			l.out.send(a, rankControl, poll)
+			l.out.send(b, rankControl, poll)
+		}
+	})
 }
 
 // ask asks a peer for a page of its census, once: the next tally that differs asks again.
@@ -416,7 +448,7 @@ func (l *losses) ask(to *peer.Peer, period uint64, first uint32, vouches bool) {
 // read takes in a page of a peer's census from the voter first on, and counts the losses that it shows of the node's run.
 // It reports whether the next page is of use.
 func (l *losses) read(page *wire.VoteCensus, first uint32, vouches bool) bool {
-	if !l.ended(page.Period) && !l.forwards(page.Period) {
+	if !l.ended(page.Period) && !l.mayForward(page.Period) {
 		return false
 	}
 	s := l.merge(page.Period, slices.DeleteFunc(slices.Clone(page.Voters), func(c wire.VoterCount) bool { return c.Voter < first }))
@@ -443,6 +475,7 @@ func (l *losses) merge(period uint64, counts []wire.VoterCount) *sheet {
 		}
 	}
 	if ended {
+		l.doubtRefused(period, s)
 		l.count(period<<periodBits, lastSlotOf(period), min(s.missed, l.window.credible(math.MaxUint32))-s.counted)
 	}
 	return s
@@ -489,7 +522,7 @@ func (l *losses) expire(waiting func(end uint64) map[uint64]idSet, firstQueued u
 	}
 	l.markInherited()
 	l.dropped.expire(l.env.Now())
-	l.window.forwarded.keep(l.forwards)
+	l.window.forwarded.keep(l.mayForward)
 	l.reporter.flush(firstQueued)
 	if !l.window.narrow() {
 		l.reporter.sweep(periodOf(min(open, max(l.unsettled, l.window.oldestKept()))))

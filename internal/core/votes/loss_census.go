@@ -72,6 +72,10 @@ type sheet struct {
 	cutOff bool
 	// unlisted is how many rows were begun for voters that the node did not list.
 	unlisted int
+	// unconfirmed are the voters of votes that the application did not accept, and that no peer's tally has shown.
+	// doubted says that the period has been reported as Unknown for that.
+	unconfirmed []uint32
+	doubted     bool
 	// stranded says that some voter has not seen all of its votes get out.
 	stranded bool
 	// erased says that the rows were dropped to save memory.
@@ -372,9 +376,9 @@ func (w *window) credible(votes uint32) int {
 const recentPeriods = pollPeriods + 2
 
 // recalls reports whether a tally is a poll that shows a period out of turn: one with votes that did not get out, or one beside it.
-// Its sender was cut off then or did not run, so it does not vouch for the period.
+// Its sender was cut off then, did not run or is narrow, so it does not vouch for the period.
 func (w *window) recalls(tally *wire.VoteTally, period uint64) bool {
-	return tally.Poll && !w.recent(period)
+	return tally.Poll && (!w.recent(period) || tally.Groups != wire.AllGroups)
 }
 
 // recent reports whether usual polls may still show a period.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -133,7 +132,7 @@ func TestAccounts_RestartedHoldersHideNoLossAndInventNone(t *testing.T) {
 
 // Each voter has seen its votes get out, and forwards counts that do not say of which group they were.
 func TestAccounts_APartitionThatOutlastsAllHoldersIsReported(t *testing.T) {
-	knownbug.Expect(t, "no report covers")
+	t.Parallel()
 	w := newWorld(t, 24, 0)
 	for i, n := range w.nodes {
 		n.do(func() { n.Read(i%12 < 5, wire.GroupsOf(1)) })

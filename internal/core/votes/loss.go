@@ -1,6 +1,7 @@
 package votes
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -452,6 +453,9 @@ func (l *losses) read(page *wire.VoteCensus, first uint32, vouches bool) bool {
 		return false
 	}
 	s := l.merge(page.Period, slices.DeleteFunc(slices.Clone(page.Voters), func(c wire.VoterCount) bool { return c.Voter < first }))
+	if !l.ended(page.Period) { // of two sides that never compared their counts, each lacks the other's votes
+		s.stranded, s.witnessed = s.stranded || s.otherSide(page.Witnessed), cmp.Or(s.witnessed, page.Witnessed)
+	}
 	if s.stranded = s.stranded || page.Stranded; page.Next == 0 {
 		s.noteRead(page.Digest)
 		s.compared = s.compared || vouches && !s.erased && page.Digest != 0

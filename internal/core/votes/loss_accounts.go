@@ -230,11 +230,15 @@ func (as *accounts) answer(want *wire.VoteAccountWant) *wire.VoteAccount {
 		if len(counts) > 0 && as.losses.ended(period) {
 			as.losses.merge(period, counts)
 		}
-		account := as.own(period, groups)
-		if as.window.forwarded.sheet(period).stranded { // the holders of that time are gone, and some votes may never have reached them
+		account, forwarded := as.own(period, groups), as.window.forwarded.sheet(period)
+		digest := forwarded.witnessed
+		if account.Standing == wire.Whole || account.Standing == wire.Short {
+			digest = cmp.Or(as.window.census.sheets[period], &sheet{}).digest
+		}
+		if forwarded.stranded { // the holders of that time are gone, and some votes may never have reached them
 			account = wire.PeriodAccount{Standing: wire.ShortUnsummed}
 		}
-		m.Periods = append(m.Periods, account)
+		m.Periods, m.Digests = append(m.Periods, account), append(m.Digests, digest)
 	}
 	return m
 }
@@ -310,8 +314,9 @@ func (as *accounts) askAbout(end uint64) {
 			as.take(nil, want, nil)
 		case want.Groups != wire.NoGroups:
 			as.ask(holder, want)
-		case len(want.Own) > 0: // it has no answer
-			as.losses.out.send(holder, rankControl, want)
+		case len(want.Own) > 0: // a voter needs the digests, which come with an account of any group
+			want.Groups = wire.GroupsOf(0)
+			as.ask(holder, want)
 		}
 	}
 }
@@ -372,12 +377,31 @@ func (as *accounts) ask(holder *peer.Peer, want *wire.VoteAccountWant) {
 		Answer: func(m *wire.VoteAccount) ask.Outcome {
 			fits := m.Groups == want.Groups && m.First == want.First
 			if fits {
+				as.witness(m)
 				as.take(holder, want, m.Periods)
 			}
 			return ask.CompleteIf(fits)
 		},
 		Unanswered: func() { as.take(nil, want, nil) },
 	})
+}
+
+// witness keeps the digests of a holder that counted the periods itself. One that is newer has only those which voters have forwarded.
+// If such a digest differs, that voter's holders were parted from this node's and have never met them, so the account is made a doubt.
+func (as *accounts) witness(m *wire.VoteAccount) {
+	first, end := as.run()
+	for i, digest := range m.Digests[:min(len(m.Digests), len(m.Periods), pagePeriods)] {
+		period, account := m.First+uint64(i), &m.Periods[i]
+		if period < first || period >= end || as.losses.ended(period) { // its own census is then the better witness
+			continue
+		}
+		switch s := as.window.census.sheet(period); {
+		case account.Standing.Summed():
+			s.witnessed, s.accounted = digest, true
+		case account.Standing == wire.Uncounted && s.otherSide(digest):
+			account.Standing = wire.ShortUnsummed
+		}
+	}
 }
 
 // take weighs a holder's accounts. The node's own stand in for those that it could not give.

@@ -50,6 +50,10 @@ type sheet struct {
 	last int
 	// digest is the sum of the voters' tags over the votes that were cast.
 	digest uint32
+	// witnessed is the digest that a holder of that time last gave in an account, to this node or to one whose counts it forwards.
+	// accounted says that it was to this node. The digest does not, since that of a time without votes is zero.
+	witnessed uint32
+	accounted bool
 	// read is the digests of the peers' sheets that were last compared with this one.
 	read [keptDigests]uint32
 	// missed is the votes that peers' sheets have shown to be lost. counted is the losses that are counted, however they were found.
@@ -126,7 +130,7 @@ func (c *census) sheet(period uint64) *sheet {
 func (c *census) eraseOldest() {
 	s := c.sheets[c.order[c.erased]]
 	c.rows -= len(s.rows)
-	*s = sheet{erased: true, cutOff: s.cutOff, compared: s.compared, offset: s.offset, reported: s.reported, lacking: s.lacking}
+	*s = sheet{erased: true, witnessed: s.agreed(), accounted: s.accounted, cutOff: s.cutOff, compared: s.compared, offset: s.offset, reported: s.reported, lacking: s.lacking}
 	c.erased++
 }
 
@@ -240,7 +244,7 @@ func (c *census) digests(first uint64, periods int) (digests []uint32) {
 // page answers a peer's question.
 func (c *census) page(want *wire.VoteCensusWant) *wire.VoteCensus {
 	s := cmp.Or(c.sheets[want.Period], &sheet{})
-	page := &wire.VoteCensus{Period: want.Period, Digest: s.digest, Stranded: s.stranded}
+	page := &wire.VoteCensus{Period: want.Period, Digest: s.digest, Stranded: s.stranded, Witnessed: s.witnessed}
 	first, _ := s.search(want.From)
 	for _, r := range s.rows[first:] {
 		if len(page.Voters) == pageRows {
@@ -257,6 +261,19 @@ func (c *census) page(want *wire.VoteCensusWant) *wire.VoteCensus {
 // mayHaveCounted reports whether a vote that comes after its slot was closed can be one of the counted losses.
 func (s *sheet) mayHaveCounted(vote *wire.Vote) bool {
 	return s.counted > s.droppedLate && s.countedIn&slotBit(vote.Time>>slotBits) != 0
+}
+
+// agreed returns the digest that the holders in the node's reach had, or zero. Two sides of a partition that had votes differ in it.
+func (s *sheet) agreed() uint32 {
+	if !s.accounted && s.compared && !s.erased {
+		return s.digest
+	}
+	return s.witnessed
+}
+
+// otherSide reports whether a digest that was witnessed elsewhere shows that those holders had other votes than this node's.
+func (s *sheet) otherSide(witnessed uint32) bool {
+	return witnessed != 0 && (s.accounted || s.compared || s.witnessed != 0) && witnessed != s.agreed()
 }
 
 // slotBit returns a slot's bit among those of its period.
@@ -420,7 +437,7 @@ func (f *forwarded) begin(period uint64, own *census) *census {
 	c := new(census)
 	f.censuses[period], f.order = c, append(f.order, period)
 	if s := own.sheets[period]; s != nil {
-		c.sheet(period).stranded = s.stranded
+		c.sheet(period).stranded, c.sheet(period).witnessed = s.stranded, s.agreed()
 		for _, r := range s.rows {
 			c.merge(c.sheet(period), wire.VoterCount{Voter: r.voter, Count: r.cast})
 		}

@@ -150,6 +150,8 @@ type VoteAccount struct {
 	Groups  Groups
 	First   uint64
 	Periods []PeriodAccount
+	// Digests has for each period the Digest of the sender's VoteCensus, or its Witnessed if the period is Uncounted. It may be empty.
+	Digests []uint32
 }
 
 // PeriodAccount is what a node has had of some groups in one period.
@@ -216,4 +218,5 @@ func (m *VoteAccount) code(c *coder) {
 			slotSum(c, &a.Votes)
 		}
 	})
+	added(c, &m.Digests, nil, func(c *coder, digests *[]uint32) { list(c, digests, u32) })
 }

@@ -27,7 +27,14 @@ A node is also alone if most of its live neighbours name anchors that it misses.
 
 If most of a neighbourhood's holders die at once, the others can refuse casts and report `unknown` until their neighbours have named new anchors, should that take over 3 s. No format changes.
 
-## What is left
+## Equal sides
 
-If neither side has most of the common neighbours against it, both stay silent (`TestBridge_EqualSidesWithoutOneLoseNothingUntold`, expected to fail).
-Left to try: have a narrow node without room pass on the census alone, which is small. Both sides would then count their losses. It needs a change of the protocol.
+If neither side had most of the common neighbours against it, both stayed silent. A narrow node that is asked for a bridge and cannot be one now reads the census of both sides, and forwards it to both.
+No new message is needed: a narrow node could already forward periods. Each side counts the other's votes as lost, and holders that are connected in another way report nothing.
+`TestBridge_EqualSidesWithoutOneLoseNothingUntold` failed before.
+
+The first attempt forwarded only periods that are no longer recent, as voters do. That takes over 33 s, and a third of the losses were untold after the promised 30 s. So a narrow node's poll may now show any period that has ended, and vouches for none.
+Reporting `unknown` whenever a node lacks a bridge was not built: two holders that miss only each other would report it for ever.
+
+It costs such a peer two censuses a second for each asker, within the 1,000 rows a second of any node. The votes are still lost. A narrow peer of `dfdd41a6` passes nothing on.
+A holder that is starved or jammed asks for no bridge, so its counts pass only if the other side asks.

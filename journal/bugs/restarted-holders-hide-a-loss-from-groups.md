@@ -26,4 +26,13 @@ A voter also took a peer that had been narrow in between for a witness of that t
 
 One optional byte in a VoteCensus. Voters and holders of `dfdd41a6` do not pass the mark on.
 
-One case is left: the votes were acked by holders on the voter's side of a partition, and every holder of both sides restarts before it ends. The voter then has no sign of a loss, and a census does not say of which group a vote was. `TestAccounts_APartitionThatOutlastsAllHoldersIsReported` is marked as open. Counts by voter and group would close it, and have not been tried.
+## A partition that outlasts all holders
+
+If holders on the voter's side acked the votes, and every holder of both sides restarted before the heal, the voter had no sign of a loss. A census does not say of which group a vote was.
+
+Holders that are in touch agree on a period's digest, and two sides that had votes do not. So accounts now carry the digest, narrow nodes keep it, and a voter forwards it with its counts. A reader whose own differs reports `unknown`.
+A rolling restart gives equal digests, and no report. Counts by voter and group would give a number, but need memory for each voter's groups, and were not built.
+`TestAccounts_APartitionThatOutlastsAllHoldersIsReported` failed before.
+
+An account grows by 4 bytes a period, 256 at most, and a narrow voter that reads nothing now gets one every 2 s. A census has one more optional field. `dfdd41a6` skips both, and passes neither on.
+If the voter restarts too, no running node knows of its votes.

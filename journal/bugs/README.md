@@ -843,6 +843,8 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [One voter kept the judge from all the others](loud-voter-fills-the-judges-queue.md)
 - [A member that reached no holder lost all votes in silence](member-reaches-no-holder.md)
 - [Members without a bridge lost votes in silence](members-without-a-bridge-lose-votes-untold.md)
+- [Late votes were not fetched from a trusted node](trusted-polls-skip-owed-votes.md)
+- [A restarted sentry dropped its validator's accepted votes](restarted-sentry-drops-accepted-votes.md)
 - [Two unready members got no bridge](unready-members-get-no-bridge.md)
 - [A member behind one bridge lost a fifth of the votes](one-bridge-starves-its-member.md)
 - [`VoteStream.Next` showed a loss of unknown size as none](next-shows-a-loss-as-none.md)

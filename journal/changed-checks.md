@@ -67,7 +67,7 @@ A model that wrote none of them has now read these.
 
 ## Slow tests
 
-About 180 tests, and most seeds of the quick sweeps, [run only with `-long`](../docs/contributing/tests.md#slow-tests). CI runs each as before, and races the same ones.
+About 250 tests, and most seeds of the quick sweeps, [run only with `-long`](../docs/contributing/tests.md#slow-tests). CI runs each as before, and races the same ones.
 
 ## One acceptance script
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/spread"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -33,6 +34,7 @@ func TestABacklogThatNobodyServesDoesNotShutOutALiveBlock(t *testing.T) {
 }
 
 func TestLiveBlocksThatCannotBeSavedDoNotPileUp(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const most = 1024
 	w := newWorld(t, 2, 1)

@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/trust"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -91,6 +92,7 @@ func TestAJoinerTakesADeletedKeysBlocksOnTheTrustedNodesWord(t *testing.T) {
 }
 
 func TestAJoinerOpensNoKeyThatTheTrustedNodesHaveSealed(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, inFile := range []bool{false, true} {
 		a := newAgreeing(t)
@@ -232,6 +234,7 @@ func TestANodeThatWasNeverToldOfAKeysReturnGetsItsBlocksOnTheTrustedNodesWord(t 
 }
 
 func TestAJoinerHearsOfThousandsOfKeysThatHaveLeft(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	a := newAgreeing(t)
 	m := a.removal()

@@ -152,6 +152,7 @@ func TestAnUncontestedSiblingThatExpiredOnOtherNodesIsTold(t *testing.T) {
 
 // The node keeps its sessions with two trusted nodes that have no record of their own.
 func TestReusedNumbers_TrustedNodesTellOfAnExpiredSibling(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, down := range map[string]time.Duration{"back after they pruned it": untilPruned, "back before that": window + grace/2} {
 		t.Run(name, func(t *testing.T) {

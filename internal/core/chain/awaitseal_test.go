@@ -209,6 +209,7 @@ func TestQuotesSealNoKeyAgainstTheTrustedNodes(t *testing.T) {
 }
 
 func TestOnePeerCannotBringBackAWithdrawnSeal(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		down                    int

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -99,6 +100,7 @@ func TestManySmallBlocksKeepOutNoLargeOnesOfAHistoryThatFits(t *testing.T) {
 }
 
 func TestManySmallBlocksLetInNoHistoryThatCannotFit(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	eachWayToLeave(t, func(t *testing.T, leave func(*world, []*node)) {
 		w, away := oneTightWorld(t, 1)

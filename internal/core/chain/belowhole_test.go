@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -43,6 +44,7 @@ func (n *node) readToAGap(from *block.Header) {
 }
 
 func TestAForkBelowACheckpointAndALostBlockComesToAReaderWhoseBranchIsLost(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, c := range []struct {
 		top     uint64

@@ -95,6 +95,7 @@ func TestDeliveryBesideASiblingThatIsLostEverywhere(t *testing.T) {
 
 // A block that was lost on a branch which the key had left kept its node from publishing, and that branch's callers waiting.
 func TestDeliveryBesideALostBlockOfAnOvertakenBranch(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	runDeliveryWith(t, 503000502, rand.New(rand.NewPCG(503000502, 4)))
 }

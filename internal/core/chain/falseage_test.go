@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
@@ -128,6 +129,7 @@ func TestABacklogThatItsOnlyHolderShowsPieceByPieceAsNewComesAtOnce(t *testing.T
 
 // Its last run saved nothing, so the true ages of its backlog count as downtime.
 func TestATightDiskKeepsUpAfterARestartDuringCatchUp(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n := w.nodes[4]

@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // Each burst of block data closes the link for a while, as a flood filter would. It works too often
 // for the node to be cut off, and too briefly for a round of polls to end.
 func TestANodeWhoseLinkFlickersIsUnreadyWhileItIsBehind(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for closed := 2 * time.Second; closed <= 9*time.Second; closed += time.Second {
 		t.Run(fmt.Sprint(closed), func(t *testing.T) {

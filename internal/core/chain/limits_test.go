@@ -50,6 +50,7 @@ func (n *node) limits(producer *node, limit chain.Limit) bool {
 }
 
 func TestARateLimitBindsPushedAndFetchedBlocksAlike(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const rate = 2
 	w, greedy, others := greedyWorld(t, rate)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
@@ -84,6 +85,7 @@ func TestALongStartSavesWhatHasBecomeOverdueDuringIt(t *testing.T) {
 }
 
 func TestALongStartEndsIfOneOfTwoKeysOutrunsTheLink(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w, n := slowStart(t)
 	w.bursts(12*time.Second, 20)

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 func TestOneKeysTrickleHoldsUpAStartForAMinuteAtMost(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, otherActive := range []bool{true, false} {
 		w := newWorld(t, 7, 8)

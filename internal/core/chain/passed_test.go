@@ -132,6 +132,7 @@ func TestRejectedBlocksBetweenAcceptedOnesReachFewDisks(t *testing.T) {
 }
 
 func TestABlockIsConfirmedThoughItsFirstKeepersFail(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w, producer := rejectingWorld(t, 12)
 	bad := producer.publishBadRun(4, 8<<20)
@@ -185,6 +186,7 @@ func TestAReplacedBlockThatReplicasHaveOnlyPassedIsNotConfirmedWithItsSuccessor(
 }
 
 func TestAJoinerGetsWhatItAcceptsThoughItsContactsHavePassedIt(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, run := range []int{1, 3, 300} {
 		t.Run(fmt.Sprint(run), func(t *testing.T) {
@@ -317,6 +319,7 @@ func TestAStreamBelowItsBaseGetsBlocksThatItsContactsHavePassed(t *testing.T) {
 }
 
 func TestAStreamBelowItsBasePassesALongRunThoughNoLaterBlockIsHeld(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w, bad, idle := passedWorld(t, 8, 200)
 	n := idle[0]

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/listing"
@@ -340,6 +341,7 @@ func listedOverItsShare(t *testing.T) (w *world, producer *node) {
 }
 
 func TestAKeyWithNoRoomForItsEarlierBlocksPublishesOneThatFits(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w, producer := listedOverItsShare(t)
 	w.run(10 * time.Second)
@@ -349,6 +351,7 @@ func TestAKeyWithNoRoomForItsEarlierBlocksPublishesOneThatFits(t *testing.T) {
 }
 
 func TestAKeyWithNoRoomForItsEarlierBlocksLeavesRoomForOtherKeys(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w, producer := listedOverItsShare(t)
 	w.run(10 * time.Second)

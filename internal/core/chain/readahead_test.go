@@ -29,6 +29,7 @@ func deepArchive(t *testing.T, producers, blocks int) (w *world, reader *node, o
 }
 
 func TestAnArchiveIsFetchedOnlyALittleAheadOfAStream(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w, n, old := deepArchive(t, 1, 50)
 	f := stream.Follow(n.Store, nil)
@@ -69,6 +70,7 @@ func TestAStreamOfAnArchiveLeavesRoomForLiveBlocks(t *testing.T) {
 }
 
 func TestANearlyFullNodeStillFetchesOldBlocksThatFit(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w, n, old := deepArchive(t, 1, 2)
 	n.disk.SetCapacity(64 << 20)
@@ -226,6 +228,7 @@ func TestAStreamBeginsAfterAnExpiredBlockThatItsNodeCannotTake(t *testing.T) {
 }
 
 func TestAnAbandonedStreamDoesNotHoldUpOneFromALaterPosition(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, read := range laterStreams {
 		t.Run(name, func(t *testing.T) {
@@ -235,6 +238,7 @@ func TestAnAbandonedStreamDoesNotHoldUpOneFromALaterPosition(t *testing.T) {
 }
 
 func TestAWaitingStreamDoesNotHoldUpOneFromALaterPosition(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, read := range laterStreams {
 		t.Run(name, func(t *testing.T) {
@@ -276,6 +280,7 @@ func TestASearchEndsWithItsStream(t *testing.T) {
 }
 
 func TestAnArchiveIsFetchedOnlyALittleAheadOfARejectedBlock(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	_, n, old := deepArchive(t, 1, 50)
 	n.Validate = deferFirst
@@ -286,6 +291,7 @@ func TestAnArchiveIsFetchedOnlyALittleAheadOfARejectedBlock(t *testing.T) {
 }
 
 func TestBlocksBelowACheckpointAreFetchedOnlyALittleAheadOfAStream(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n := w.nodes[4]

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -47,6 +48,7 @@ func (n *node) wantRejected(rejected bool, headers ...*block.Header) {
 }
 
 func TestRejectedBlocksAreSavedOnceAnAcceptedOneFollows(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, run := range []int{1, 17, 300} {
 		for _, joins := range []bool{false, true} {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
@@ -307,6 +308,7 @@ func withoutReceipts(m wire.Message) wire.Message {
 }
 
 func TestAKeyThatIsListedAfterALostDiskBuildsOnItsReplacement(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := newWorld(t, 5, 2)
 	producer := w.nodes[0]

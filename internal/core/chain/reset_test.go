@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -28,6 +29,7 @@ func fullAndFarBehind(t *testing.T) (w *world, n *node) {
 }
 
 func TestAFullNodeReleasesNothingForAPositionFromBeforeAReset(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w, n := fullAndFarBehind(t)
 	key := w.nodes[0].key
@@ -38,6 +40,7 @@ func TestAFullNodeReleasesNothingForAPositionFromBeforeAReset(t *testing.T) {
 }
 
 func TestAFullNodeAsksItsPeersAboutAPositionAheadAndMakesRoom(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w, n := fullAndFarBehind(t)
 	key, f := w.nodes[0].key, stream.Follow(w.nodes[1].Store, nil)
@@ -49,6 +52,7 @@ func TestAFullNodeAsksItsPeersAboutAPositionAheadAndMakesRoom(t *testing.T) {
 }
 
 func TestAFullNodeWhosePeersHaveNoHeadersNamesItsConsumerUntilThatReadsThere(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w, n := fullAndFarBehind(t)
 	key, f := w.nodes[0].key, stream.Follow(w.nodes[1].Store, nil)
@@ -72,6 +76,7 @@ func TestAFullNodeWhosePeersHaveNoHeadersNamesItsConsumerUntilThatReadsThere(t *
 
 // The node's blocks 9 and 10 never leave it, and the reader names no number below 32.
 func TestAFullNodeFollowsAYoungerBranchDownAndKeepsTheBlocksBesideIt(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := relayWorld(t)
 	n, other := w.nodes[4], w.nodes[1]

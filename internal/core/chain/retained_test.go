@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -13,6 +14,7 @@ import (
 )
 
 func TestBlocksThatWerePendingBeyondRetentionSpreadAndCanBeRepeated(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := newWorld(t, 12, 1)
 	n, body := w.nodes[0], w.body(100)

@@ -77,6 +77,7 @@ func TestANodeWithRoomForOneRetentionPeriodCatchesUpAfterALongStop(t *testing.T)
 }
 
 func TestUnconfirmedBlocksOutlastRetentionWhenTheLastIsDamaged(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n := w.nodes[0]

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -17,6 +18,7 @@ import (
 var published = flag.Int("published", 500, "how many producers have a block, of ten times as many that are listed")
 
 func TestManyProducersAreComparedCheaply(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, idle := range map[string]time.Duration{"retained": 0, "expired": window + grace + time.Minute} {
 		t.Run(name, func(t *testing.T) {

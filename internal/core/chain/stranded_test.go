@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -27,6 +28,7 @@ func siteWorld(t *testing.T, behindSentry bool) (w *world, site []*node) {
 
 // A site is restored while it is cut off, and confirms block 3 again. The other nodes have pruned that number.
 func TestAConfirmedBlockThatReusesAnExpiredNumberReachesEveryReader(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		expired      int    // the blocks since the backup

@@ -320,6 +320,7 @@ func TestAStartAwaitsWhatTheOperatorsOwnPeerNamesButHasNoQuorumInIt(t *testing.T
 }
 
 func TestAPartyKeepsNoNodeUnreadyWithBlocksThatMostTrustedNodesDeny(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, claim := range []string{"false heads", "unlisted producers"} {
 		t.Run(claim, func(t *testing.T) {
@@ -436,6 +437,7 @@ func TestAFalseAgeIsNotSavedBeforeTheKeptTrustedNodesHaveGivenTheirs(t *testing.
 }
 
 func TestAPartyThatHoldsABaseBackGivesANewNodesStreamNoGap(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, how := range []string{"names nothing", "claims the expired blocks", "trickles them"} {
 		t.Run(how, func(t *testing.T) {

@@ -132,6 +132,7 @@ func TestTrustedList_KeepsKeysWithBlocks(t *testing.T) {
 
 // The key is sealed after the others have left, and before twelve more are. So neither the first pages nor the list of seals have it.
 func TestTrustedList_HoldsBlocksWhilePagesCome(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	withBothReleases(t, func(t *testing.T, a *agreeing) {
 		a.keepThree()
@@ -262,6 +263,7 @@ func TestTrustedList_RestartsFetchOnlyWhatDiffers(t *testing.T) {
 
 // A seal that is withdrawn while both sides are down comes by no revision.
 func TestTrustedList_ComparisonFindsWithdrawals(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	a := newAgreeing(t)
 	m := a.seal()

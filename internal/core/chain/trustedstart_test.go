@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
@@ -166,6 +167,7 @@ func TestTwoTrustedMachinesBehindOneDualStackNameAreNotBothAQuorum(t *testing.T)
 
 // The scene of TestAKeyWithSilentAccomplicesDoesNotProlongAStart.
 func TestABacklogThatNoTrustedNodeCanHaveHadDoesNotProlongAStart(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, silentOneListed := range []bool{false, true} {
 		w := newWorld(t, 9, 10)

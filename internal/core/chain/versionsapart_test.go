@@ -17,6 +17,7 @@ import (
 )
 
 func TestEveryReplacementThatIsConfirmedOnAnySideOfACutIsHandedOver(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, c := range []struct{ sideOf, replacements []int }{
 		{[]int{0, 1, 1, 1, 1, 1, 0}, []int{13, 15}},
@@ -126,6 +127,7 @@ func TestAPlainPrintShowsACrowdedNumberAsAFullSet(t *testing.T) {
 }
 
 func TestTheStatusNamesANumberWhoseVersionsAreLeftOutUntilItExpires(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w, further := cappedWorld(t)
 	n := w.nodes[5]

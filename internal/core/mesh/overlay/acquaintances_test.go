@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -134,6 +135,7 @@ func TestHomesThatRestartTogetherDoNotWaitForEachOther(t *testing.T) {
 }
 
 func TestTwoNodesThatArePartedFromALargeNetworkFindEachOther(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, "it is still alone")
 	n, node, stranger := twoStrangers(t)
 	n.partition([]*testNode{node, stranger}, false)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -42,6 +43,7 @@ func TestWhatCallersByTCPHaveDialedIsNotTheNodesAddress(t *testing.T) {
 
 // Timing decides which networks show it.
 func TestANodeIsDialedAtItsForwardedPortThoughItsRouterAnswersFromAnother(t *testing.T) {
+	longtest.Only(t)
 	for i := range 40 {
 		n := settledNet(t, *nodesFlag+i/2)
 		n.staleMappings = true

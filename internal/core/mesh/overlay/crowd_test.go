@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -77,6 +78,7 @@ func TestAFullNodeGivesEachOfACrowdTimeToBeServed(t *testing.T) {
 }
 
 func TestALargeTableIsProbedWithoutABurst(t *testing.T) {
+	longtest.Only(t)
 	n := settledNet(t, 250)
 	node := n.nodes[len(n.nodes)-1]
 	for _, other := range n.nodes {

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 func TestAStrangerIsReachedByKeyAndItsSessionLastsWhileBothEndsHoldIt(t *testing.T) {
+	longtest.Only(t)
 	n := newNet(t)
 	n.found(3)
 	n.grow(300, 10*time.Second)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/standin"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -89,6 +90,7 @@ func TestANodeRejoinsThroughRememberedPeersAndStaysReachable(t *testing.T) {
 
 // One large network serves several checks, since making it is what takes the time.
 func TestALargeNetwork(t *testing.T) {
+	longtest.Only(t)
 	n := settledNet(t, 3**nodesFlag)
 
 	t.Run("knows who is behind NAT", func(t *testing.T) {

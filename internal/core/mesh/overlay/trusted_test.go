@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -199,6 +200,7 @@ func TestAFloodDoesNotDisplaceASessionWithATrustedNode(t *testing.T) {
 
 // With a peer of the operator's own, this is TestTwoNodesThatArePartedFromALargeNetworkFindEachOther.
 func TestTwoNodesThatArePartedFromALargeNetworkStayInTouchIfOneTrustsTheOther(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	n, node, stranger := twoStrangers(t)
 	own := listing(stranger)
@@ -311,6 +313,7 @@ func TestTrusted_AListedNodeDoesNotWatchItsCallersBehindNAT(t *testing.T) {
 
 // The listed nodes come back one after the other, so a node finds its two before it has tried the rest again.
 func TestTrusted_MostAreNotMissedOnceAllAreBack(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	n, listed, others := trustingNet(t, 200)
 	missing := func() int {

@@ -65,3 +65,9 @@ An earlier seed, `122fk`, did deny a block: a node's connections died twice with
 | A first trial of TCP always ends after 45 s. | Congestion that ends by itself is no longer taken for TCP's doing. But a node whose UDP is policed then goes back to it, and lacks blocks at the end of its test. | `first-tcp-trial-is-always-short` |
 
 `relays-on-tcp` has no attempt. Its remedy is to relay over TCP.
+
+## A fault of the model
+
+`231k` failed because five SYNs in a row were lost, and after other changes eleven, over 15 s on a link with 0.5% loss. The lab counts a run of losses in packets,
+and those were the link's only ones. For segments, a run now ends when the link has idled for 0.1 s, at the same mean loss. This changed the lab and not the product:
+a node that does lose its SYNs for 10 s is cut off for as long.

@@ -46,8 +46,6 @@ var closeCalls = []string{
 var chanceFailures = map[string][]check.Rule{
 	// All nodes have lost UDP, and the last relay has just gone over to TCP. The producer sends each node a copy.
 	"9754u": {check.RelayMean},
-	// The connection between two nodes dies twice in 4 s, and a burst of loss takes the next five SYNs. They are apart for 9 s.
-	"231k": {check.Late, check.ReadyBehind},
 }
 
 func TestSchedulesThatAreStillOpen(t *testing.T) {

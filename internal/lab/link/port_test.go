@@ -222,3 +222,21 @@ func TestAHardNATAnswersEachPeerOnItsOwnPortOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestSegmentsThatAreSecondsApartShareNoRunOfLosses(t *testing.T) {
+	home, _ := pair(func(l *scenario.Link, _ *link.Topology) { l.Loss, l.LossBurst = 0.1, 5 })
+	lost, inARow, last := 0, 0, false
+	for i := range 10_000 {
+		dropped := home.SendSegment(time.Duration(i)*time.Second, 1, 60, false).Drop != link.Passed
+		if dropped {
+			lost++
+		}
+		if dropped && last {
+			inARow++
+		}
+		last = dropped
+	}
+	if lost < 900 || lost > 1100 || inARow > 150 {
+		t.Errorf("%d of 10,000 were lost, %d of them after another", lost, inARow)
+	}
+}

@@ -9,6 +9,9 @@ import (
 // TCP's segments share the queues and the loss of a link with UDP. Policers, blocks of UDP and the MTU spare them.
 // One that is sure, such as an acknowledgement, is lost only in an outage.
 
+// burstTime is how long a run of losses outlasts an idle link. A node that is calling sends nothing but a SYN each second or two.
+const burstTime = 100 * time.Millisecond
+
 // CountFrame counts a datagram that goes by TCP as the node does, which cannot know how its frames share packets.
 func (p *Port) CountFrame(to, size int, tag wire.Tag) { p.count(to, size+wire.IPOverhead, tag) }
 
@@ -37,6 +40,9 @@ func (p *Port) ReceiveSegment(now time.Duration, size int, sure bool) (time.Dura
 func (p *pipe) pass(now time.Duration, size int, sure bool, full, lost Drop) (time.Duration, Drop) {
 	if sure && p.lossStarts < 1 {
 		return p.carry(now, size), Passed
+	}
+	if now-p.freeAt > burstTime { // the mean stays the same
+		p.losing = p.chance(p.lossStarts / (p.lossStarts + 1 - p.lossGoesOn))
 	}
 	left, queued := p.enqueue(now, size)
 	switch {

@@ -147,10 +147,14 @@ func TestANewConnectionTakesARoundTripAndOpensItsWindowSlowly(t *testing.T) {
 }
 
 func TestAVoteOvertakesWhatWaitsInTheTable(t *testing.T) {
-	p := newPair(2, 0)
-	sent := p.push(2 * time.Second)
+	const sent = 300
+	p := connected(2, 0)
+	for number := range uint32(sent) {
+		p.caller.send(p.callee.addr, wire.Live, number)
+	}
+	p.run(500 * time.Millisecond)
 	p.caller.send(p.callee.addr, wire.Votes, sent)
-	if p.run(2 * time.Second); len(p.callee.got)-slices.Index(p.callee.got, sent) < 40 {
+	if p.run(2 * time.Second); len(p.callee.got) != sent+1 || slices.Index(p.callee.got, sent) > sent/2 {
 		t.Errorf("the vote was number %d of %d", slices.Index(p.callee.got, sent), len(p.callee.got))
 	}
 }

@@ -33,3 +33,17 @@ Each figure is the median and the slowest block of one run, in seconds, at 25 Mb
 - **`Peer.RTT` can be too low as well.** In one run it fell to almost nothing, probably by one false sample, and the rate sank to a third. The base now comes from the probes alone.
 - **One connection should not cut the rate.** Under 7% loss it stalls and bursts, and a rate at its mean leaves it idle after each stall. A block of the schedule `118fk` then took 12 s, against 7.
   A faster recovery did not help that, and overfilled a fallen link. Behind one sentry, three pairs of real runs were the same with cuts and without.
+
+## Two thirds of a link
+
+The same method, after all of this round's changes to TCP, one run each. All 15 blocks were published, and no node was unready.
+
+| on TCP, at 25 Mbit/s | median, s | slowest, s |
+| --- | --- | --- |
+| a member | 2.7 | 4.0 |
+| a validator with two sentries | 3.1 | 4.1 |
+| a producer | 3.3 | 4.3 |
+| a producer behind two sentries | 2.8 | 3.6 |
+
+Eight runs just before these each had two or three publishes refused and a block missing. The machine's disk was all but full then, which is the likely cause.
+Earlier builds also ran at 7 and 60 Mbit/s, where no block of any role took over 10 s. A producer there at times published one block less than was offered. CUBIC was not tried again.

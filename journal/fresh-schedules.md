@@ -104,3 +104,42 @@ These were seen in single real runs on busy machines. Such a run cannot be repla
 
 **A node without UDP as `slowed`.** A second reader asked whether that was an excuse which the guarantees do not make. It decided no verdict: it only named the cause of a slot that was excused anyway.
 But it named `capacity` where the cause was another, such as full disks. It is gone, and `TestALackOfUDPIsNoLackOfCapacity` holds both points.
+
+## After the fixes of hangs
+
+A model ran these on fresh seeds. The aim of at most five failures in both together **is missed**. No list of known seeds excused any of them.
+
+### 7,500 plain ones, from 603000000
+
+They ran on `7f699d64` with the first changes of [the waits](one-wait.md), before the fixes below. Nine failed, and six of those still do. None lost a block or answered wrongly.
+
+| cause | seeds | how we know |
+| --- | --- | --- |
+| The checker blamed a true gap for the version that had been delivered. Since [corrected](changed-checks.md#changed-with-the-rule). | 603000252, 603003360 | The record's disks: the other version was on none. |
+| [A start on a slow disk did not end.](bugs/headers-keep-the-memory-from-the-disk.md) Since fixed. | 603004577 | The start's state at each review. |
+| `briefly-unready`, for 0.1 s after a heal that followed a pause of peers | 603002153, 603006590 | Their faults, and the first one's messages. |
+| `unserved-block`: the only peer keeps naming blocks whose headers it does not give. | 603000466 | Its messages. |
+| `one-relay` | 603003786 | Its faults. |
+| `unknown-address`, on an old disk | 603004015 | Its faults and log. |
+| `dead-branch`: a publish on a branch whose parent is lost gets that error, while the key goes on at its standby. No block is replaced, and the node's next three slots stay pending. | 603006693 | The record. We did not find out whether the node or the lab's application holds those slots. |
+
+The checker's standing excuses took 3.3% of 7.7 million arrivals and 10.8% of the slots, mostly for nodes out of reach.
+
+### 450 with `-votes -streamed -trusted -headers -firewalls`, from 604000000
+
+They ran on `5ce4f7e5`, and 16 failed. These causes are from their faults alone, but for 604000048, whose log we read.
+
+| cause | seeds |
+| --- | --- |
+| `relays-on-tcp`: the mean is exceeded while many nodes lack UDP, or just after. | 604000076, 604000113, 604000137, 604000143, 604000166, 604000311, 604000337, 604000387, 604000392, 604000418, 604000421 |
+| `udp-lost`: casts are refused within 4 s of the loss. | 604000033 |
+| `wrong-clocks` | 604000103 |
+| A node on TCP hears nobody while five of eight are paused, and then wants a quorum. | 604000048 |
+| Not traced: a node is unready for 0.3 s, while most nodes lack UDP or after most have restarted. | 604000403, 604000448 |
+
+Of 325 earlier ones from 602000000, with the simulator's former TCP, 10 failed, most of them after a loss of UDP.
+
+### The older seeds
+
+`168`, `91200031vrlstxu` and `91200058vrlstxu` pass, but only by their timing: [their causes](bugs/hints-on-a-full-disk.md#the-other-five-schedules-open) are open, like those of `91200073vrlstxu` and `91200078vrlstxu`.
+`91200057vrlstxu` kept the producer's bound, and failed as `relays-on-tcp`. `3331vrlc` was the checker's error after a leap of the clock, and passes. `3023vrlc` is `wrong-clocks`.

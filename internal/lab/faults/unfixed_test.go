@@ -57,13 +57,14 @@ var openCauses = []struct {
 	{"greedy-burst", "142000628f 3094f", slow},
 	{"unserved-block", "603000466 191101354f 191100273f 168 168u 2028 2034", slow},
 	{"published-again", "501100539f 61000320f 61000320fx 61000320ft 61000320fs", slow},
-	{"briefly-unready", "501004028 501004535 603002153 181100555f 401000005vrlstxu 171000858 91200058vrlstxu", []check.Rule{check.ReadyLate, check.VotesRefused}},
+	{"briefly-unready", "501004028 501004535 603002153 603006590 181100555f 401000005vrlstxu 171000858 91200058vrlstxu", []check.Rule{check.ReadyLate, check.VotesRefused}},
 	{"one-listener", "191200515vu 191200846v 191200515v 181200860v 181003433 181003613", []check.Rule{check.ReadyLate, check.VotesRefused}},
 	{"wrong-clocks", "191200245v 1086vrlu 91200073vrlstxu", []check.Rule{check.VotesRefused}},
 	{"udp-lost", "602000304vrlstxu 8200023vrltk 1027vrlu", []check.Rule{check.VotesRefused}},
 	{"forgotten-hints", "191500041s 502000064vrlstxu", []check.Rule{check.ProducerBound, check.RelayMean}},
 	{"only-relay", "501100315f 1061vrlu 502000238vrlstxu", mean},
 	{"relays-on-tcp", "8400043fu 401000042vrlstxu 401000077vrlstxu 502000018vrlstxu 82u 2013tu 9754u", mean},
+	{"dead-branch", "603006693", []check.Rule{check.PublishRefused}},
 	{"checker", "501003915 191400022h", slow},
 }
 

@@ -21,7 +21,6 @@ This page has the rest.
 | `TestAGuardWhoseBurstIsAFewStripesBreaksNoPromise` | It is unchanged, but passes at a burst of 60 by its seed: 31 of 96 fail on `9db42db7`, and 56 with [an earlier wait](cheap-meetings.md#a-new-network-keeps-the-later-wait) that was taken back. A marked test tries more seeds. | Trace why the first half second of a load matters. |
 | `TestADownlinkThatRecoversIsFilledWithinTwoSeconds` | It is unchanged, but passes by its four seeds: of 24, the block took over 2.4 s on ten at `9db42db7`, and on seven with that earlier wait. It takes about 0.4 s with no fall. A marked test tries more seeds. | Find the new rate in fewer trains. |
 | The open causes `unknown-address`, `udp-lost` and `members-gone` | Their seeds began to pass, though nothing had fixed them. The first two gained the same faults with more features, which still fail. For the third, about 90 such variants passed. It has a marked test of its own, which puts off the faults of `181002872` in small steps, and `501500131s` is no longer run. | Give each a test that does not rest on timing. |
-| Schedule `231k`, which is new | It may be late, and ready while behind, which is a wrong answer. Nothing fails once that is cured, and no other test shows the cause. The list now matches such a seed by its rules alone, which is the same for `9754u`. | Give the cause a marked test. It has since been traced to [the lab's runs of losses](simulated-tcp.md#a-fault-of-the-model), and is held to every rule again. |
 | The sweeps with one node on TCP, which are new | Unless it is a wrong answer, a rule is excused in the whole run if the same schedule on UDP breaks it anywhere. That failure on UDP is only printed. | Compare by node and block. |
 | A gap in the simulator, for a number of which the reader has had a version | It passes if the reader lacks any other version that was not to be had, even one that never left its producer. In `603000252` that gap is true. The chain's own tests forbid it where the node can know. | Excuse only a version that a peer has saved, or a block has named. |
 | `TestRetry_AFirstTryOutlastsARestart` | It is marked again, and two tests of the reverted file are gone. | Keep a first try in a way that no backup carries. |
@@ -37,6 +36,9 @@ This page has the rest.
   `TestMeasuredSpeedsSlowTheInboundQueuesOfSomeMachines` times a packet on each link, since its p99 rested on one machine's luck, and so bounds the fastest, the median and the slowest. `TestANodeThatLagsCallsTheCrawlSlowlyAndSaysSo` checks the pace in place of the window, to within eight dials.
 - Two tests of streams no longer take a peer for one that shares no connection. One now ends the shared connection itself, and still uses up the handshakes.
 - `TestRetiredTooEarlyWithoutTrustedNodes` has a larger scene. The old one, which was marked, passes too. `TestNoGapGoesBeyondARetiredEnd` keeps the later blocks from its node, and asserts the same.
+- `231k` was excused for a while, and must pass again since [a run of lost segments ends on an idle link](simulated-tcp.md#a-fault-of-the-model). That makes the lab milder, and is right: the mean loss and outages are the same, and no real burst waits seconds for its next packet.
+  `TestAVoteOvertakesWhatWaitsInTheTable` has a new scene, in which the vote must overtake 150 datagrams, from 40.
+- `TestSealOutlastsAnEarlierReturn` restores a trusted node where it wiped it. The old scene passes too.
 - The clients' record excuses no node of the last release, and the delivery schedules no seed. The simulator's TCP has real connections and queues. All three are stricter.
 - With `confirmations = 0`, the audit and the lab take one ready peer for a quorum, as the product does.
 - Under a seal that names no end, a joiner must now lack the true blocks, say so, and get them once an end is named. The case "an end, then a bare seal" was dropped with that change. It hid a bug, and is back in `TestSealsWrongEndCanBeReplaced`.

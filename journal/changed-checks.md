@@ -16,7 +16,7 @@ This page has the rest.
 | The model of random trees | Its peers always supply a damaged version, so it never meets that gap. Two later finds were there. | Let some searches fail. |
 | Schedules `9754u` and `2034` | Each is excused for the open bug that it meets by chance, and does not fail once that is cured. | Fix those bugs. |
 | `TestNodesLearnTheirUplinksWhateverTheyAreTold` | One of its about 30 nodes that are told ten times their uplink may end with a wrong estimate. It had passed by its seed: of twelve, five failed on `8cbbbde8` and three after the work on speed, all by such nodes. A marked test has the strict check. | Trace why they get no train that bounds them. |
-| `TestBackoff_CastsAreRefusedWhenMostRelaysAreFull` | It runs seven seeds in place of one, and three may lose votes if they count them. It had passed by its seed: of 60, 11 failed before a change to a start's wait and 10 after it. Without the backoff all seven fail. A marked test has the strict check. | [Trace those runs](bugs/full-uplinks-lose-accepted-votes.md#what-is-left). |
+| `TestBackoff_CastsAreRefusedWhenMostRelaysAreFull` | It runs seven seeds in place of one, and three may lose votes if they count them. It had passed by its seed: of 60, 11 failed before a change to a start's wait and 10 after it. Without the backoff all seven fail. `TestBackoff_FullRelaysNeverLoseAVote` has the strict check. | [Fixed](bugs/full-uplinks-lose-accepted-votes.md#the-cut-came-too-late). |
 | `TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce` | Its assertions and seed are the same, but its nodes no longer withdraw a queued handoff, which its set-up kept them from rerouting. Of 60 seeds at 66 nodes, none failed before that change and one after it. A marked test forces the case. | [Fix the bug](bugs/withdrawn-redirect-is-dropped.md) that it met. |
 | `TestAGuardWhoseBurstIsAFewStripesBreaksNoPromise` | It is unchanged, but passes at a burst of 60 by its seed: 31 of 96 fail on `9db42db7`, and 56 with [an earlier wait](cheap-meetings.md#a-new-network-keeps-the-later-wait) that was taken back. A marked test tries more seeds. | Trace why the first half second of a load matters. |
 | `TestADownlinkThatRecoversIsFilledWithinTwoSeconds` | It is unchanged, but passes by its four seeds: of 24, the block took over 2.4 s on ten at `9db42db7`, and on seven with that earlier wait. It takes about 0.4 s with no fall. A marked test tries more seeds. | Find the new rate in fewer trains. |

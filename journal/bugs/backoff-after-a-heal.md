@@ -25,6 +25,10 @@ Simulated, with eight nodes on 4 Mbit/s: 24 heals, and 12 falls of all uplinks t
 Each about halves the refusals, and each loses more accepted votes where the links have really fallen. A refused cast can be repeated, so neither was taken.
 A peer behind a full relay also lacks whole slots, which is why the first cannot tell the two apart.
 
+A third attempt had the voter make no first cut for 20 s after a peer returns from a silence of over 5 s, if no peer was full then. It changed nothing: 23 of 24 heals refused casts with and without it, about 15% in the mean.
+The voter never saw such a return, probably because the overlay has dropped those peers by then. Taking each newly met holder for one was not built, since churn or a rolling restart would then put off the backoff and lose accepted votes.
+Why more heals refuse than in the table is not traced. None of them lost a vote.
+
 ## Test
 
 `TestBackoff_AHealRefusesNoCast` is marked as expected to fail.

@@ -37,8 +37,14 @@ Such a network accepts fewer votes: 43% in the script, where it took nearly all.
 
 Still open: eight relays that all vote, at twice what fits from the first moment, lose 4 to 9% (`TestBackoff_ASuddenLoadFromEveryRelayLosesNoVote`). It was a third.
 
-## What is left
+## The cut came too late
 
-The test had passed by its seed, which a change to a start's wait in `catchup/tracker_wait.go` moved. Simulated, 10 of 60 seeds lose over 0.1% of the pairs, and 11 of 60 with the mesh, fetch, votes and tracker of `9db42db7`.
-The worst lost 20% and 14%, the others under 4%, and every loss was counted. The runs that lose had mostly accepted a third of the casts or more, and the others about 28%. So the cut probably comes too late, but that is not traced.
-`TestBackoff_FullRelaysNeverLoseAVote` shows it.
+The first test had passed by its seed. Simulated, 8 to 11 of 60 seeds still lost over 0.1% of the pairs, the worst 9 to 20%. Those had accepted a third of the casts or more.
+A quorum takes five different peers of seven, and calm polls ask one at random about every 0.6 s. A voter that hears of one full peer now polls the others at once.
+
+| | seeds that lose votes | casts accepted | lost in one sudden load from every relay |
+| --- | --- | --- | --- |
+| before | 8 of 60 | 29% | 12% |
+| after | 0 of 116 | 26% | 3% |
+
+`TestBackoff_FullRelaysNeverLoseAVote` failed before. It costs a loud voter up to 12 more polls a second while some peer says that it is full, and a tenth of the casts that such a network accepted.

@@ -31,6 +31,9 @@ type backoff struct {
 	// At cutAt the limit became cutTo, or that is zero.
 	cutAt env.Time
 	cutTo float64
+	// canvass polls peers other than some at once. That may next be done at canvassAt.
+	canvass   func(except []*peer.Peer)
+	canvassAt env.Time
 }
 
 type fullReport struct {
@@ -58,9 +61,22 @@ func (b *backoff) told(from *peer.Peer, full bool) {
 		// A key that casts under its equal share of the network's votes need not slow down at first.
 		share := b.caster.intake.load.meanRate / float64(max(b.voters(), 1))
 		b.cutAt, b.cutTo = now, max(backoffShare*min(max(b.caster.loudest(), share), b.limit()), urgentRate)
+	case full && now >= b.canvassAt && b.caster.loudest() > urgentRate: // the usual polls take so long to meet a quorum that votes are lost meanwhile
+		b.canvassAt = now + idlePoll
+		b.canvass(b.current())
 	case b.cutTo > 0 && b.limit() > 2*b.caster.loudest() && now > b.cutAt+2*fullTerm: // a later burst is to find no limit
 		b.cutTo = 0
 	}
+}
+
+// current returns the peers that would give the same report again.
+func (b *backoff) current() (peers []*peer.Peer) {
+	for _, report := range b.reports {
+		if age := b.env.Now() - report.at; age < idlePoll || report.full && age < fullTerm {
+			peers = append(peers, report.from)
+		}
+	}
+	return peers
 }
 
 // mostAreFull weighs the reports. A node whose own uplink is full gets few polls through, and goes by those.

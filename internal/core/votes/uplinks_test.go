@@ -41,7 +41,7 @@ func fullPlan(t *testing.T, seed int) *plan.Plan {
 	return homePlan(t, 3, fmt.Sprint("seed=", seed), "blocks.size=300000", "votes.rate=400")
 }
 
-// Without the backoff every seed loses votes. The next test is about the few that do with it.
+// Without the backoff every seed loses votes.
 func TestBackoff_CastsAreRefusedWhenMostRelaysAreFull(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
@@ -61,10 +61,10 @@ func TestBackoff_CastsAreRefusedWhenMostRelaysAreFull(t *testing.T) {
 	}
 }
 
-// About one seed in six loses some.
+// A voter that waits for its usual polls to meet a quorum loses some in one seed of seven.
 func TestBackoff_FullRelaysNeverLoseAVote(t *testing.T) {
 	longtest.Only(t)
-	knownbug.Expect(t, "pairs were lost")
+	t.Parallel()
 	for seed := 1; seed <= 60 && !t.Failed(); seed++ {
 		expectDelivered(t, fullPlan(t, seed))
 	}

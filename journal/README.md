@@ -60,6 +60,7 @@ The authors, testers and reviewers are all models. *Acceptance scripts* are blac
 | [crowds](crowds.md) | thousands of callers at a bootstrap node, and the pings after a mass failure |
 | [restart-of-a-machine](restart-of-a-machine.md) | the handshakes of 80 nodes that restart on eight cores |
 | [hangs-that-are-left](hangs-that-are-left.md) | why each open case of readiness needs an operator |
+| [open-ends](open-ends.md) | the faults that stood only in this journal, and what became of each |
 | [one-wait](one-wait.md) | the type that waits share, what a start says it waits for, and the schedules that assert both |
 | [cheap-meetings](cheap-meetings.md) | where a start's packets go, pacing its dials, and the wait beside the fetch |
 | [upkeep-gives-way](upkeep-gives-way.md) | why the block after a mass restart or a heal was slow, and what pauses for it |

@@ -50,3 +50,6 @@ Each calm spell now also checks these, as far as a world without pushes between 
 | 5 | A node that refuses a confirmed block beyond the end names it in its status, if several peers hold it as the last. |
 
 With trusted nodes, a sealed key whose owner is left may now be listed again and removed, while one node is down. That step comes last, so earlier seeds keep their faults. About one seed in 25 has it.
+
+A first sweep, of most of 780001 to 782000, found [two faults of a checkpoint just before a seal](bugs/checkpoint-just-before-a-seal.md). With those mended, 2 of the 2,000 seeds from 782001 fail: 782931 and 783128.
+In both, a node starts on an old disk that has only the rejected label of a block whose [correction has expired](bugs/expired-correction-gives-no-gap.md). None saves a block past a seal.

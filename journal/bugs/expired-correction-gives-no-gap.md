@@ -1,6 +1,6 @@
 # An expired correction gives no gap (open)
 
-**Found by** the [theft schedules](../theft-schedules.md), in about one fresh seed of 500. It needs no seal.
+**Found by** the [theft schedules](../theft-schedules.md), in one or two fresh seeds of 1,000. It needs no seal.
 
 **How it showed.** A node passed a rejected block, and was away until the correction of its label had expired. Its readers got the block only as `rejected`, with no `gap`.
 

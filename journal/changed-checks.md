@@ -21,6 +21,7 @@ This page has the rest.
 | `TestAGuardWhoseBurstIsAFewStripesBreaksNoPromise` | It is unchanged, but passes at a burst of 60 by its seed: 31 of 96 fail on `9db42db7`, and 56 with [an earlier wait](cheap-meetings.md#a-new-network-keeps-the-later-wait) that was taken back. A marked test tries more seeds. | Trace why the first half second of a load matters. |
 | `TestADownlinkThatRecoversIsFilledWithinTwoSeconds` | It is unchanged, but passes by its four seeds: of 24, the block took over 2.4 s on ten at `9db42db7`, and on seven with that earlier wait. It takes about 0.4 s with no fall. A marked test tries more seeds. | Find the new rate in fewer trains. |
 | The open causes `unknown-address`, `udp-lost` and `members-gone` | Their seeds began to pass, though nothing had fixed them. The first two gained the same faults with more features, which still fail. For the third, about 90 such variants passed. It has a marked test of its own, which puts off the faults of `181002872` in small steps, and `501500131s` is no longer run. | Give each a test that does not rest on timing. |
+| A node on TCP whose downlink only just carries the chain | A marked test of four rates became one case, at 4.8 Mbit/s, with a p99 of at most 10 s. It passes by that choice: 4.7 and 4.9 have 10.4 and 12.6 s, though the checker finds no broken promise at either. | Trace those two. |
 | The sweeps with one node on TCP, which are new | Unless it is a wrong answer, a rule is excused in the whole run if the same schedule on UDP breaks it anywhere. That failure on UDP is only printed. | Compare by node and block. |
 | A gap in the simulator, for a number of which the reader has had a version | It passes if the reader lacks any other version that was not to be had, even one that never left its producer. In `603000252` that gap is true. The chain's own tests forbid it where the node can know. | Excuse only a version that a peer has saved, or a block has named. |
 | `TestRetry_AFirstTryOutlastsARestart` | It is marked again, and two tests of the reverted file are gone. | Keep a first try in a way that no backup carries. |

@@ -121,7 +121,7 @@ They ran on `7f699d64` with the first changes of [the waits](one-wait.md), befor
 | `unserved-block`: the only peer keeps naming blocks whose headers it does not give. | 603000466 | Its messages. |
 | `one-relay` | 603003786 | Its faults. |
 | `unknown-address`, on an old disk | 603004015 | Its faults and log. |
-| `dead-branch`: a publish on a branch whose parent is lost gets that error, while the key goes on at its standby. No block is replaced, and the node's next three slots stay pending. | 603006693 | The record. We did not find out whether the node or the lab's application holds those slots. |
+| `dead-branch`: a publish on a branch whose parent is lost gets that error, while the key goes on at its standby. No block is replaced, and the node's next three slots stay pending. | 603006693 | A log of the calls. The lab's application repeats that one publish 322,427 times, and never hands the node a later slot. So the fault is the lab's. |
 
 The checker's standing excuses took 3.3% of 7.7 million arrivals and 10.8% of the slots, mostly for nodes out of reach.
 

@@ -177,3 +177,24 @@ func TestLostUDP_CallToItselfProvesNoReach(t *testing.T) {
 		}
 	})
 }
+
+// The bootstrap nodes lose UDP too, so only peers that the node has no other reason to call by TCP can be called back.
+func TestLostUDP_NodeThatAllHaveCalledMovesToTCP(t *testing.T) {
+	t.Parallel()
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := autoNet(t, 5)
+		for _, m := range net.Members {
+			m.Config.Bootstrap = listenAddresses(net.Members[:2])
+		}
+		members := net.StartAll()
+		time.Sleep(time.Minute)
+		called := members[2]
+		called.NoCalls.Store(true)
+		for _, m := range members[:3] {
+			cutOff(m, true)
+		}
+		time.Sleep(time.Minute)
+		called.NoCalls.Store(false)
+		awaitTransport(t, called, larkcast.TransportTCP, time.Minute)
+	})
+}

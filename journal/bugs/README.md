@@ -716,6 +716,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [One bootstrap node of three was taken for a majority](bootstrap-minority.md)
 - [A reload that removed the last bootstrap address left the node unready](bootstrap-reload-stale.md)
 - [Validators got almost no blocks behind sentries with tight uplinks](busy-sentries-starve-validators.md)
+- [A node without UDP stayed on it if all its peers called first](called-node-never-moves-to-tcp.md)
 - [A crash forgot five minutes of addresses](crash-forgets-new-addresses.md)
 - [Nobody called a node that had died just after a restart](crash-looped-node-is-not-called.md)
 - [A crowd drew more bytes than it sent](crowd-draws-more-than-it-sends.md)

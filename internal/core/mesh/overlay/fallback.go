@@ -177,7 +177,7 @@ func (o *Overlay) partedPeers() int {
 
 // callBack dials the callers that say that UDP reaches them. A caller is handed no work, so of two ends the one without UDP must make the call.
 func (o *Overlay) callBack() {
-	o.redial(redials, o.transport.sessions.Dial, (*contact).openCaller)
+	o.redial(redials, o.transport.seek, (*contact).openCaller)
 }
 
 // redial calls some contacts again. Their sessions go on by whichever transport answers.

@@ -40,9 +40,24 @@ func TestTCPDownlink_BurstDoesNotRaiseIt(t *testing.T) {
 	}
 }
 
-// The node always has data, and hands it to connections that hold up to half a second of it.
-func TestTCPUplink_FollowsTheLink(t *testing.T) {
+// saturate has the node send for a time. It always has data, and hands it to connections that hold up to half a second of it.
+// each is told the estimate, and the time since the beginning. freeAt is when the link has carried all that it was given.
+func (n *node) saturate(clock envtest.Clock, freeAt *env.Time, link float64, trip, span time.Duration, each func(up float64, after time.Duration)) {
 	const stripe = 20_000
+	began := clock.Now()
+	for i := 0; clock.Now() < began+span; i++ {
+		to, now := n.contacts[i%len(n.contacts)], clock.Now()
+		*freeAt = max(*freeAt, now) + uplink.Duration(stripe, link)
+		if m := n.Left(uplink.Turn{To: to, Class: wire.Live, Bytes: stripe, At: now, Backlogged: true}); m != nil {
+			clock.After(*freeAt+trip-now, func() { n.Handle(to, &wire.ProbeAck{ID: m.(*wire.Probe).ID}, 0) })
+		}
+		up, _ := n.Rates()
+		each(up, now-began)
+		clock.Run(max(uplink.Duration(stripe, up), *freeAt-now-time.Second/2))
+	}
+}
+
+func TestTCPUplink_FollowsTheLink(t *testing.T) {
 	n, clock := onTCP()
 	var freeAt env.Time
 	for _, phase := range []struct {
@@ -50,18 +65,25 @@ func TestTCPUplink_FollowsTheLink(t *testing.T) {
 		trip  time.Duration
 		after time.Duration // the estimate has to be right
 	}{{200, 40 * ms, 3 * time.Second}, {10, 40 * ms, 5 * time.Second}, {100, 40 * ms, 10 * time.Second}, {100, 200 * ms, 35 * time.Second}} {
-		link, began := phase.mbit*wire.Mbit, clock.Now()
-		for i := 0; clock.Now() < began+phase.after+10*time.Second; i++ {
-			to, now := n.contacts[i%len(n.contacts)], clock.Now()
-			freeAt = max(freeAt, now) + uplink.Duration(stripe, link)
-			if m := n.Left(uplink.Turn{To: to, Class: wire.Live, Bytes: stripe, At: now, Backlogged: true}); m != nil {
-				clock.After(freeAt+phase.trip-now, func() { n.Handle(to, &wire.ProbeAck{ID: m.(*wire.Probe).ID}, 0) })
+		link := phase.mbit * wire.Mbit
+		n.saturate(clock, &freeAt, link, phase.trip, phase.after+10*time.Second, func(up float64, after time.Duration) {
+			if after > phase.after && (up < 0.8*link || up > 1.5*link) { // after a fall it tries for the old rate, by two steps of a fifth
+				t.Fatalf("%v after the change to %+v the uplink is taken for %.0f Mbit/s", after, phase, up/wire.Mbit)
 			}
-			up, _ := n.Rates()
-			if now > began+phase.after && (up < 0.8*link || up > 1.5*link) { // after a fall it tries for the old rate, by two steps of a fifth
-				t.Fatalf("%v after the change to %+v the uplink is taken for %.0f Mbit/s", now-began, phase, up/wire.Mbit)
-			}
-			clock.Run(max(uplink.Duration(stripe, up), freeAt-now-time.Second/2))
-		}
+		})
+	}
+}
+
+func TestTCPUplink_ADipIsForgottenWhileItIdles(t *testing.T) {
+	n, clock := onTCP()
+	var freeAt env.Time
+	unchecked := func(float64, time.Duration) {}
+	n.saturate(clock, &freeAt, 50*wire.Mbit, 40*ms, 100*ms, unchecked)
+	clock.Run(time.Second)
+	n.Estimator.up.rate, n.deliveries.caution = 1.5*wire.Mbit, mostCaution // as some cuts in a row leave them
+	clock.Run(10 * time.Second)
+	n.saturate(clock, &freeAt, 50*wire.Mbit, 40*ms, 5*time.Second, unchecked)
+	if up, _ := n.Rates(); up < 25*wire.Mbit {
+		t.Errorf("the uplink is taken for %.1f Mbit/s", up/wire.Mbit)
 	}
 }

@@ -33,6 +33,8 @@ const (
 	// A rise adds 1/caution of what was delivered. Each cut multiplies caution by cutCaution, up to mostCaution. Each prompt round that
 	// delivers keptUp of the rate divides it by riseCaution, down to 1. More caution overfills a link less often, and finds its recovery later.
 	cutCaution, riseCaution, mostCaution, keptUp = 4, 1.5, 100, 0.97
+	// cautionHalfLife is how fast caution fades while the uplink idles, and so shows nothing of the link.
+	cautionHalfLife = 1500 * time.Millisecond
 	// latelyHalfLife is how fast what was delivered fades. Longer undoes more false cuts, and overfills a fallen link more often.
 	latelyHalfLife = 3 * time.Second
 	// baseLife is for how long a connection's least round trip is kept, at the least.
@@ -129,9 +131,9 @@ func (e *Estimator) onMarkAnswered(from *peer.Peer, id uint16) {
 	m := c.awaited[i]
 	bytes, base := m.offset-c.delivered, c.base.observe(now, now-m.at)
 	c.awaited, c.delivered = slices.Delete(c.awaited, 0, i+1), m.offset
-	idled := d.answered == 0 || m.at-d.answered > roundTime+uplink.Duration(bytes, e.up.rate)
-	if d.answered = now; idled {
-		d.round = round{began: now}
+	idle, first := m.at-d.answered-uplink.Duration(bytes, e.up.rate), d.answered == 0
+	if d.answered = now; first || idle > roundTime {
+		d.round, d.caution = round{began: now}, d.caution*math.Exp2(-idle.Seconds()/cautionHalfLife.Seconds())
 		return
 	}
 	r := &d.round

@@ -704,6 +704,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Peers kept to a fallen downlink for 15 s after it had recovered](stale-downlink-claim-loses-votes.md)
 - [A relay sent late shreds to members that it had sent no manifest](stragglers-without-a-manifest.md)
 - [A replay with an inflated height had surplus stripes relayed again](surplus-stripes-relayed-again.md)
+- [A producer on TCP stayed slow after its uplink had dipped](tcp-uplink-stays-slow-after-a-dip.md)
 - [A claimed downlink of 1 kbit/s kept a block in flight for hours](tiny-downlink-keeps-flights.md)
 - [Two bodies with one Ref could end a node](two-bodies-with-one-ref-panic.md)
 - [A node tripped its provider's guard against floods again and again](udp-flood-guard.md)

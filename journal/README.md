@@ -389,6 +389,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `five-thousand-voters-2` | `ae93e188` | [storm-host](storm-host.md) |
 | `always-patient`, `shaper-reads-ahead` | `c4ee86f6` | [storm-host](storm-host.md) |
 | `not-full-for-a-returning-peer`, `quick-return-from-backoff` | `b2fc54a8` | [backoff-after-a-heal](bugs/backoff-after-a-heal.md) |
+| `no-backoff-after-a-return` | `b051ad86` | [backoff-after-a-heal](bugs/backoff-after-a-heal.md) |
 | `wait-for-2048`, `whole-ticks-under-lag`, `no-verdict-after-a-block` | `ff47fb73` | [storm-roofline](storm-roofline.md) |
 | `votes-storm-switches` | `015056af` | [votes-storm](votes-storm.md) |
 | `votes-always-lowest` | `68a46f5` | [votes-give-way](votes-give-way.md) |

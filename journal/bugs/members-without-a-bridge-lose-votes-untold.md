@@ -38,3 +38,4 @@ Reporting `unknown` whenever a node lacks a bridge was not built: two holders th
 
 It costs such a peer two censuses a second for each asker, within the 1,000 rows a second of any node. The votes are still lost. A narrow peer of `dfdd41a6` passes nothing on.
 A holder that is starved or jammed asks for no bridge, so its counts pass only if the other side asks.
+If both sides are starved, the loss is silent, even where a peer has room to be a bridge. `TestBridge_StarvedSidesLoseNothingUntold` is marked as expected to fail, and loses no vote without the starvation.

@@ -25,4 +25,4 @@ Seeking whatever a tally shows from before the start was not built. Every node t
 ## Cost
 
 One optional field in a poll, which `dfdd41a6` skips and does not send. A node that is asked fetches up to 20 s of votes at its start, and streams of the window get those. Any peer can ask that.
-The request is not passed on, so votes do not cross two nodes in a row that have both restarted.
+The request is not passed on, so votes do not cross two nodes in a row that have both restarted. `TestSentry_VotesCrossTwoRestartedNodes` is marked as expected to fail, and passes if only the sentry restarts.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -167,6 +168,28 @@ func TestBridge_EqualSidesWithoutOneLoseNothingUntold(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	loseWithoutABridge(t, 6, true)
+}
+
+// The holders of both sides are short of CPU throughout, so neither side asks for one.
+func TestBridge_StarvedSidesLoseNothingUntold(t *testing.T) {
+	knownbug.Expect(t, "no report covers")
+	w, fast, slow, apart := tieredWorld(t, 6, 100*mbit)
+	anchorAt(fast[0], slow)
+	anchorAt(apart[0], slow[:len(slow)/2])
+	for _, n := range slices.Concat(fast, apart) {
+		n.late = 40 * time.Millisecond
+		n.env.Every(50*time.Millisecond, func() {
+			n.load.busy = 10 * stormRate
+			n.BlockArrived(2 * slowBlock)
+		})
+	}
+	w.run(Window)
+	estrange(apart, fast)
+	cast := w.trickle(fast[:1], 10, Window)
+	w.run(tellingTime)
+	if apart[0].lacks(cast) > 0 {
+		apart[0].expectTold(cast)
+	}
 }
 
 func loseWithoutABridge(t *testing.T, members int, split bool) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -254,4 +255,25 @@ func TestStranded_VotesPassThroughHoldersThatHaveRestarted(t *testing.T) {
 			w.expect(readers, cast[1], 1)
 		})
 	}
+}
+
+// The validator's sentry reaches the others only through one more node.
+func TestSentry_VotesCrossTwoRestartedNodes(t *testing.T) {
+	knownbug.Expect(t, "pairs were not delivered")
+	w := newWorld(t, 5, 0)
+	validator, sentry, next, far := w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3:]
+	line := func() {
+		estrange([]*node{sentry}, far)
+		validator.hideBehind([]*node{sentry})
+	}
+	line()
+	w.run(retention + Window)
+	sentry.Paused, next.Paused = true, true
+	cast := w.trickle([]*node{validator}, 20, 12*time.Second)
+	sentry.Paused, next.Paused = false, false
+	sentry.start()
+	next.start()
+	line()
+	w.run(tellingTime)
+	w.expect(far, cast, 1)
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -280,5 +281,41 @@ func TestARejectedBodyStaysOnFewNodesUntilAnApplicationReadsIt(t *testing.T) {
 			}
 			return answer.StatusCode == http.StatusOK
 		})
+	})
+}
+
+func TestRetry_OfAnOldRejectedSiblingMakesNoBlock(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the retry has made block")
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 3)
+		primary, standby := net.Members[1], net.Members[2]
+		primary.Config.Signers, standby.Config.Signers = []crypto.Signer{sharedPrivate}, []crypto.Signer{sharedPrivate}
+		standby.Config.JudgeBlock = func(b larkcast.Block) larkcast.Verdict {
+			if b.Label == "bad" {
+				return larkcast.Reject
+			}
+			return larkcast.Accept
+		}
+		net.Network.Producers, net.Network.Confirmations = append(net.Network.Producers, sharedKey), 1
+		net.Write()
+		net.StartAll()
+		must(t, standby.Close())
+		const siblings = 40
+		for seq := uint64(1); seq <= siblings; seq++ {
+			first, replacement := shared(seq, fmt.Sprint("first ", seq)), shared(seq, fmt.Sprint("second ", seq))
+			first.Label, replacement.Replace = "bad", true
+			mustPublish(t, primary, first)
+			mustPublish(t, primary, replacement)
+		}
+		must(t, standby.Start().WaitReady(nodetest.Context(t)))
+		time.Sleep(5 * time.Second)
+		for seq := 1; seq <= siblings; seq++ {
+			retry := shared(larkcast.NextSeq, fmt.Sprint("first ", seq))
+			retry.Retry = true
+			if id, err := standby.PublishDraft(nodetest.Context(t), retry); err == nil {
+				t.Fatalf("the retry has made block %d of the bytes of block %d", id.Seq, seq)
+			}
+		}
 	})
 }

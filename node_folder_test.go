@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -145,5 +146,18 @@ func TestANodeThatRemembersNoPeerCallsThoseThatItHasMet(t *testing.T) {
 		must(t, os.RemoveAll(filepath.Join(members[1].Config.DataDir, datadir.AddressBookFile)))
 		members[1].Start()
 		must(t, members[0].Start().WaitReady(nodetest.Context(t)))
+	})
+}
+
+// 73d3b33 wrote no file "network".
+func TestOldFolder_WithoutANetworkFileIsNotCalledDamaged(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it has the note")
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := secondRelease(t)
+		must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, "network")))
+		if note := noteOn(t, m.Start(), "damaged_file", "network"); note != "" {
+			t.Errorf("it has the note %q", note)
+		}
 	})
 }

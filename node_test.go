@@ -21,6 +21,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -293,6 +294,22 @@ func TestSessionSecretsDoNotFollowFromTheCoresGenerator(t *testing.T) {
 		}
 		if first, second := cookie(), cookie(); first == second {
 			t.Fatal("one state of the generator gave the same secret twice")
+		}
+	})
+}
+
+func TestNetworkName_InAnotherUnicodeFormJoins(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it has not joined")
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := nodetest.New(t, 2)
+		for i, name := range []string{"r\u00e9seau", "re\u0301seau"} {
+			net.Network.Name = name
+			net.Write()
+			net.Members[i].Start()
+		}
+		if time.Sleep(30 * time.Second); !statusOf(t, net.Members[1]).Ready {
+			t.Error("it has not joined")
 		}
 	})
 }

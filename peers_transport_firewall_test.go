@@ -49,3 +49,41 @@ func publishBehindAFirewall(t *testing.T, listed bool) {
 		}
 	})
 }
+
+func TestTCPOnly_ANodeGetsReadyThoughMostTakeNoCalls(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it stays unready")
+	nodetest.Virtual(t, func(t *testing.T) {
+		net := autoNet(t, 6)
+		office := net.Members[5]
+		for _, m := range net.Members[1:] {
+			m.Config.NoTCPListener = true
+		}
+		net.StartAll()
+		time.Sleep(5 * time.Second)
+		must(t, office.Close())
+		office.Config.Transport = larkcast.TransportTCP
+		office.Start()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if office.WaitReady(ctx) != nil {
+			awaitNote(t, office, "tcp_unanswered", true)
+			t.Error("it stays unready")
+		}
+	})
+}
+
+func TestTCPPort_IsTakenOnceItIsFree(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it takes no calls")
+	nodetest.Virtual(t, func(t *testing.T) {
+		m, other := autoNet(t, 1).Members[0], nodetest.Listen(t)
+		m.Config.Listen = other.Addr().String()
+		m.Start()
+		awaitNote(t, m, "tcp_port", true)
+		must(t, other.Close())
+		if time.Sleep(5 * time.Minute); !statusOf(t, m).Peers.ServesTCP {
+			t.Error("after five minutes it takes no calls")
+		}
+	})
+}

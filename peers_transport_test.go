@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -391,4 +392,20 @@ func TestBadTransportSettingsAreRefused(t *testing.T) {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}
+}
+
+func TestTransport_ANodeIsBackOnUDPAfterItsThirdOutage(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it is still on TCP")
+	nodetest.Virtual(t, func(t *testing.T) {
+		office := autoNet(t, 4).StartAll()[3]
+		for outage := 1; outage <= 3; outage++ {
+			cutOff(office, true)
+			awaitTransport(t, office, larkcast.TransportTCP, 40*time.Second)
+			cutOff(office, false)
+			if time.Sleep(time.Minute); statusOf(t, office).Transport != larkcast.TransportUDP {
+				t.Fatalf("a minute after outage %d it is still on TCP", outage)
+			}
+		}
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -247,6 +248,27 @@ func TestClosingANodeDeliversItsClosedStreamsOrSaysSo(t *testing.T) {
 			if err := m[1].Close(); errors.Is(err, larkcast.ErrUnacknowledged) == reads || reads && <-read != 10_000 {
 				t.Errorf("if it is %v that the peer reads, Close gives %v, or bytes are missing", reads, err)
 			}
+		}
+	})
+}
+
+func TestStop_AReaderWhosePeerHasDiedGetsNoError(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it has only read")
+	nodetest.Virtual(t, func(t *testing.T) {
+		m := twoPeers(t)
+		offer(t, m[0], "source", func(c larkcast.PeerConn) {
+			_, _ = c.Write([]byte("news"))
+			<-t.Context().Done()
+		})
+		c := dialPeer(t, m[1], m[0].Key(), "source")
+		_, err := io.ReadFull(c, make([]byte, 4))
+		nodetest.Must(t, err)
+		m[0].Muted.Store(true)
+		nodetest.Must(t, c.Close())
+		time.Sleep(time.Minute)
+		if err := m[1].Close(); errors.Is(err, larkcast.ErrUnacknowledged) {
+			t.Errorf("it has only read, and gets: %v", err)
 		}
 	})
 }

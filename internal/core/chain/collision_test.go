@@ -1,9 +1,12 @@
 package chain_test
 
 import (
+	"encoding/base64"
 	"encoding/binary"
 	"testing"
 	"time"
+
+	"github.com/dchest/siphash"
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/longtest"
@@ -60,10 +63,15 @@ func TestSiblingsWhoseFingerprintsCancelOutSpreadFromBelowTheTop(t *testing.T) {
 
 // lookalikes returns two bodies for a block after a body, whose lineages begin with the same 32 bits.
 func lookalikes(key ident.Key, prev ident.Hash) (one, other []byte) {
-	seen := map[block.Ref][]byte{}
+	return lookalikesBy(key, prev, func(lineage block.Ref) uint64 { return uint64(lineage) })
+}
+
+// lookalikesBy is like lookalikes, for another name of a lineage.
+func lookalikesBy(key ident.Key, prev ident.Hash, name func(block.Ref) uint64) (one, other []byte) {
+	seen := map[uint64][]byte{}
 	for i := uint32(0); one == nil; i++ {
 		other = binary.BigEndian.AppendUint32(nil, i)
-		short := (&block.Header{Producer: key, Prev: prev, Hash: crypto.Sum(other)}).Lineage() >> 32
+		short := name((&block.Header{Producer: key, Prev: prev, Hash: crypto.Sum(other)}).Lineage()) >> 32
 		one, seen[short] = seen[short], other
 	}
 	return one, other
@@ -145,6 +153,32 @@ func wantLookalikeWithoutItsBranch(t *testing.T, inFile block.Version) {
 	w.nodes[2].push(missed, other)
 	w.run(time.Second)
 	reader := stream.Follow(w.nodes[1].Store, nil)
+	events(reader)
+	w.handsOver(stream.Follow(w.nodes[2].Store, reader.Cursor()), missed)
+}
+
+func TestSalt_AKeyThatHasSeenAPositionHidesNoBlock(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the stream hands the blocks over")
+	w := relayWorld(t)
+	w.setNetwork(w.nodes, func(to *network.Network) { to.HeaderVersion = block.V3 })
+	first := w.nodes[1].branch(nil, 1)[0]
+	w.spread(first)
+	w.isolate(1)
+	reader := stream.Follow(w.nodes[1].Store, nil)
+	seen, err := base64.RawURLEncoding.DecodeString(string(events(reader)[0].Lineage()[1:]))
+	if err != nil {
+		t.Fatal(err)
+	}
+	salt := uint64(binary.BigEndian.Uint32(seen))
+	one, other := lookalikesBy(first.Producer, first.Hash, func(lineage block.Ref) uint64 {
+		return siphash.Hash(salt, 0, binary.BigEndian.AppendUint64(nil, uint64(lineage)))
+	})
+	taken, missed := w.sign(0, 2, first.Hash, one), w.sign(0, 2, first.Hash, other)
+	w.nodes[1].push(taken, one)
+	w.nodes[1].branch(taken, 1)
+	w.nodes[2].push(missed, other)
+	w.run(time.Second)
 	events(reader)
 	w.handsOver(stream.Follow(w.nodes[2].Store, reader.Cursor()), missed)
 }

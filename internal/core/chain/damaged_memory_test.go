@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -44,5 +45,24 @@ func TestNodesWithDamagedMemoriesNeedTheirBootstrapNodeAndThreeOfTheirKind(t *te
 				t.Error("it is ready")
 			}
 		})
+	}
+}
+
+func TestDamagedMemories_AreNoQuorumWhileEveryHolderIsDown(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "ready without its own block")
+	w := newWorld(t, 9, 1)
+	producer := w.nodes[0]
+	own := producer.publish(100)
+	w.spread(own)
+	for _, n := range w.nodes {
+		n.kill()
+	}
+	for _, n := range w.nodes[:4] {
+		n.peersLost = true
+		n.restart(memfs.New())
+	}
+	if w.clock.RunUntil(time.Minute, producer.Ready) && !producer.holds(own) {
+		t.Error("the producer is ready without its own block")
 	}
 }

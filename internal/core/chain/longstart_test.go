@@ -1,15 +1,18 @@
 package chain_test
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // slowStart returns a node that is down, beside four peers and a dead one, so that its start takes 5 s at least. Key 0 is active, and key 6 signs on no node.
@@ -131,5 +134,39 @@ func TestAStarvedStartDoesNotBlameItsHolders(t *testing.T) {
 				t.Error("it has recovered, and is ready without the block")
 			}
 		})
+	}
+}
+
+// Each step of the search for the first unconfirmed block allocates, so allocations count its work.
+func TestFirstPublish_CostIgnoresBlocksThatPassedTheWindow(t *testing.T) {
+	longtest.Only(t)
+	knownbug.Expect(t, "allocations with a record")
+	cost := func(recorded bool) uint64 {
+		w := newWorld(t, 2, 1)
+		n := w.nodes[0]
+		var last *block.Header
+		for range 30 {
+			last = n.branch(last, 100)[99]
+			w.run(time.Second)
+		}
+		w.spread(last)
+		if recorded {
+			n.confirmed = map[ident.Key]store.Position{n.key: {Producer: n.key, Seq: last.Seq, Hash: last.Hash}}
+		}
+		for _, down := range w.nodes {
+			down.kill()
+		}
+		w.run(window + time.Minute)
+		w.nodes[1].restart(nil)
+		n.restart(nil)
+		w.ready(w.nodes...)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		n.publish(100)
+		runtime.ReadMemStats(&after)
+		return after.Mallocs - before.Mallocs
+	}
+	if with, without := cost(true), cost(false); without > 2*with {
+		t.Errorf("above 3,000 blocks a publish takes %d allocations with a record, and %d without", with, without)
 	}
 }

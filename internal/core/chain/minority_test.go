@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/signer"
@@ -206,5 +208,20 @@ func (w *world) shrinkTo(size int) {
 	w.run(10 * time.Second)
 	for _, n := range w.nodes[:size] {
 		n.turn(n.ForceReady)
+	}
+}
+
+func TestMinority_ThreeThatWereCutOffLongAgoMakeNoNodeReady(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	knownbug.Expect(t, "ready without the block")
+	w, primary, n := tenWithStandby(t)
+	n.kill()
+	w.isolate(6, 7, 8, 9)
+	w.run(70 * time.Minute)
+	missed := primary.publish(100)
+	n.restart(nil)
+	if w.clock.RunUntil(time.Minute, n.Ready) && !n.holds(missed) {
+		t.Error("it is ready without the block")
 	}
 }

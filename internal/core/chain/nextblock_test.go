@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -201,4 +202,14 @@ func TestSaver_UnsavedBlocksLeaveAPlaceForTheNext(t *testing.T) {
 
 func withConfirmations(count int) func(*network.Network) {
 	return func(n *network.Network) { n.Confirmations = count }
+}
+
+func TestPassedBlocks_BodyOutlivesItsFirstReplicas(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a node without a judge has the body")
+	w, bad, idle := lostBodyWorld(t, 1)
+	joiner := idle[0]
+	joiner.restart(memfs.New())
+	w.ready(joiner)
+	w.until(2*time.Minute, "a node without a judge has the body", func() bool { return joiner.hasBodies(bad) })
 }

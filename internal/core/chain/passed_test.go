@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -144,8 +145,8 @@ func TestABlockIsConfirmedThoughItsFirstKeepersFail(t *testing.T) {
 	w.until(30*time.Second, "the block is confirmed", func() bool { return good.Confirmed })
 }
 
-func TestABlockIsConfirmedThoughItsKeepersOnlyPretendToFetch(t *testing.T) {
-	t.Parallel()
+// amongPretenders publishes a block above a rejected one, whose first keepers only pretend to fetch it.
+func amongPretenders(t *testing.T) (*world, *chain.Progress) {
 	w, producer := rejectingWorld(t, 12)
 	began := w.clock.Now()
 	for _, n := range w.nodes[1:] {
@@ -163,7 +164,12 @@ func TestABlockIsConfirmedThoughItsKeepersOnlyPretendToFetch(t *testing.T) {
 		}
 	}
 	producer.publishBadRun(1, 1000)
-	good := producer.submit(chain.Request{Body: w.body(100)})
+	return w, producer.submit(chain.Request{Body: w.body(100)})
+}
+
+func TestABlockIsConfirmedThoughItsKeepersOnlyPretendToFetch(t *testing.T) {
+	t.Parallel()
+	w, good := amongPretenders(t)
 	if w.run(30 * time.Second); good.Confirmed {
 		t.Fatal("the liars were not picked")
 	}
@@ -397,5 +403,27 @@ func TestAValidatorsBlockAboveRejectedOnesIsConfirmedThroughItsSentry(t *testing
 	w.run(time.Minute)
 	if keepers := len(w.keepersOf(bad)); keepers < 3 || keepers > 7 {
 		t.Errorf("%d nodes have saved rejected bodies", keepers)
+	}
+}
+
+func TestPassedBlocks_PretendersDelayNoConfirmation(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the block is still pending")
+	w, good := amongPretenders(t)
+	if w.run(30 * time.Second); !good.Confirmed {
+		t.Error("after 30 s the block is still pending")
+	}
+}
+
+func TestPassedBlocks_LargeOnesDelayNoConfirmation(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	knownbug.Expect(t, "the block is still pending")
+	w, producer := rejectingWorld(t, 16)
+	producer.up = 2.5e6
+	producer.publishBadRun(4, 8<<20)
+	good := producer.submit(chain.Request{Body: w.body(100)})
+	if w.run(10 * time.Second); !good.Confirmed {
+		t.Error("after 10 s the block is still pending")
 	}
 }

@@ -348,3 +348,18 @@ func wantLostBelowAReplacedVersion(t *testing.T, w *world, headersToo bool) {
 	w.confirm(last)
 	n.publish(100)
 }
+
+func TestPredecessors_AReplacedOneThatPeersDeferHasItsCopies(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "copies of block 1")
+	w := newWorld(t, 5, 1)
+	n := w.nodes[0]
+	w.isolate(0)
+	first, next := n.publishBad(), n.answer(w.body(100), 2)
+	n.replace(1)
+	w.deferBad()
+	w.isolate()
+	if w.run(time.Minute); next.Confirmed {
+		w.wantCopiesWhenConfirmed(next, first.Header)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -105,5 +106,31 @@ func TestAFullNodeFollowsAYoungerBranchDownAndKeepsTheBlocksBesideIt(t *testing.
 	st.Must(t, n.Store.Consumers.Ack("app", f.Cursor()))
 	if w.run(window + grace + 5*time.Minute); n.Store.Base(last.Producer) != 9 || !n.holds(unread...) {
 		t.Errorf("it keeps the blocks from %d on, and the reader lacks 9 and 10", n.Store.Base(last.Producer))
+	}
+}
+
+func TestReset_ASkipWithoutAHashReleasesNothing(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	knownbug.Expect(t, "it has dropped the unread blocks")
+	w, n := fullAndFarBehind(t)
+	key := w.nodes[0].key
+	st.Must(t, n.Store.Consumers.Ack("app", []store.Mark{{Position: store.Position{Producer: key, Seq: 100}}}))
+	if w.run(window + grace + 5*time.Minute); n.Store.Base(key) != 1 {
+		t.Errorf("it has dropped the unread blocks below %d", n.Store.Base(key))
+	}
+}
+
+func TestFullNode_MakesRoomThoughTheHeadersBetweenHaveExpired(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	knownbug.Expect(t, "it keeps the blocks from 1 on")
+	w, n := fullAndFarBehind(t)
+	key, f := w.nodes[0].key, stream.Follow(w.nodes[1].Store, nil)
+	events(f)
+	w.run(2 * (window + grace))
+	st.Must(t, n.Store.Consumers.Ack("app", f.Cursor()))
+	if w.run(window + grace + 5*time.Minute); n.Store.Base(key) <= 10 {
+		t.Errorf("it keeps the blocks from %d on", n.Store.Base(key))
 	}
 }

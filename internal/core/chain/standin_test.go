@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -188,4 +189,28 @@ func TestAMachineThatTwoSentriesKnowByDifferentKeysCountsOnce(t *testing.T) {
 	}
 	spare.restart(nil)
 	w.confirm(p)
+}
+
+// A relay of dfdd41a6 drops the fields that it does not know.
+func TestReceipts_NewKeyBeyondAReleasedRelayCountsOnce(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "confirmed with two copies")
+	w := sharedSentryWorld(t, 1, 0)
+	w.nodes[3].kill()
+	w.nodes[4].kill()
+	w.nodes[1].alter = func(m wire.Message) wire.Message {
+		if r, ok := m.(*wire.Receipt); ok {
+			return &wire.Receipt{Block: r.Block, Replica: r.Replica, Sample: r.Sample, Base: r.Base, Lost: r.Lost, Place: r.Place}
+		}
+		return m
+	}
+	p := w.nodes[0].answer(w.body(100), 0)
+	if w.run(4 * time.Second); p.Confirmed {
+		t.Fatal("the first key was enough")
+	}
+	w.nodes[2].ip = netip.MustParseAddr("127.0.0.9")
+	w.nodes[2].restartWithNewKey()
+	if w.run(20 * time.Second); p.Confirmed {
+		t.Error("the block is confirmed with two copies")
+	}
 }

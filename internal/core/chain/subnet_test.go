@@ -204,3 +204,13 @@ func TestOneRestartAfterAScaleDownNeedsNoOperator(t *testing.T) {
 		})
 	}
 }
+
+func TestSubnet_ThreeReadyNeighboursNeedNoOperator(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it stays unready")
+	w := amongNeighbours(t, []string{"10.0.0.1", "10.0.0.2", "10.0.0.3"}, "198.18.1.1")
+	w.nodes[0].restart(nil)
+	if !w.clock.RunUntil(time.Minute, w.nodes[0].Ready) {
+		t.Error("it stays unready")
+	}
+}

@@ -431,3 +431,23 @@ func TestReceipts_KnownKeysCountThroughOneRelay(t *testing.T) {
 		}
 	}
 }
+
+func TestReceipts_TwoRelaysCannotInventThem(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "confirmed with two copies")
+	w := newWorld(t, 3, 1)
+	producer := w.nodes[0]
+	w.network.Confirmations, producer.nat = 3, true
+	for _, liar := range w.nodes[1:] {
+		liar.alter = func(m wire.Message) wire.Message {
+			if receipt, ok := m.(*wire.Receipt); ok && receipt.Replica != liar.key {
+				return &wire.Receipt{Block: receipt.Block, Replica: ident.Key{1}, Sample: receipt.Sample, Base: receipt.Base}
+			}
+			return m
+		}
+	}
+	p := producer.answer(w.body(100), 0)
+	if w.run(15 * time.Second); p.Confirmed {
+		t.Error("the block is confirmed with two copies")
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/log"
 	"github.com/larkcast/larkcast/internal/core/chain/trust"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -254,5 +255,25 @@ func TestContactsAndOneTrustedNodeCannotCutANodeOff(t *testing.T) {
 		if w.run(log.LateAfter); victim.holds(h) != (name != "nobody") {
 			t.Errorf("a node that trusts %s has the block: %v", name, victim.holds(h))
 		}
+	}
+}
+
+func TestTrusted_HostileOnesCannotConfirmABlockThatTheyWithhold(t *testing.T) {
+	t.Parallel()
+	for name, hostile := range map[string]int{"one": 1, "two": 2} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "no honest node has it")
+			w := newWorld(t, 7, 1)
+			w.network.Confirmations = hostile
+			w.trust(w.nodes[1:6]...)
+			honest := w.nodes[1+hostile:]
+			for _, n := range honest {
+				n.alter = fetchNothing
+			}
+			p := w.nodes[0].answer(w.body(100_000), 0)
+			if w.run(15 * time.Second); p.Confirmed && !slices.ContainsFunc(honest, func(n *node) bool { return n.holds(p.Header) }) {
+				t.Error("the block is confirmed, and no honest node has it")
+			}
+		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -325,5 +326,22 @@ func TestRelayedAnswersCoverManyProducers(t *testing.T) {
 	sentry.alter = alterHeads(func(m *wire.Heads) { m.Ready = false })
 	if validator.timeToReady(nil); validator.Store.Stats().Blocks != 296 {
 		t.Errorf("it is ready with %d blocks", validator.Store.Stats().Blocks)
+	}
+}
+
+func TestTrusted_AStartSavesAtOnceThoughAllAreDown(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it has saved nothing")
+	w := newWorld(t, 9, 1)
+	w.network.TrustedConfirmations = false
+	w.trust(w.nodes[6:]...)
+	n := w.nodes[5]
+	for _, down := range w.nodes[5:] {
+		down.kill()
+	}
+	missed := w.nodes[0].publish(100)
+	n.restart(nil)
+	if w.run(4 * time.Second); !n.holds(missed) {
+		t.Error("after 4 s it has saved nothing")
 	}
 }

@@ -163,22 +163,8 @@ func TestVotesThatAreLostAroundAStepOfAllClocksAreTold(t *testing.T) {
 		for _, cutAt := range []int{0, 1} {
 			t.Run(fmt.Sprintf("by %d s, cut %d", by, cutAt), func(t *testing.T) {
 				t.Parallel()
-				w := newWorld(t, 4, 0)
-				n, voters := w.nodes[0], w.nodes[1:]
-				cast, inCut := w.vote(voters, 10, time.Minute), 10*int((retention+Window).Seconds())
-				for pass := range 2 {
-					if pass == cutAt {
-						w.part(w.nodes[:1])
-					}
-					cast = append(cast, w.vote(voters, 10, retention+Window)...)
-					w.part(nil)
-					cast = append(cast, w.vote(voters, 10, 5*time.Second)...)
-					w.run(time.Second)
-					if pass == 0 {
-						w.setClocksBack(by * time.Second)
-					}
-				}
-				w.run(by*time.Second + 2*countingTime)
+				w, n, cast := cutAroundAStep(t, by*time.Second, cutAt)
+				inCut := 10 * int((retention + Window).Seconds())
 				if lost := n.expectTold(cast); n.missed < lost || n.missed > inCut {
 					t.Errorf("of %d votes in the cut %d were lost, and readers were told of %d", inCut, lost, n.missed)
 				}
@@ -230,4 +216,38 @@ func TestVotesThatAreLostAfterAStepAreToldThoughThePeersHaveRestarted(t *testing
 		w.run(by*time.Second + 2*countingTime)
 		n.expectTold(cast)
 	}
+}
+
+func TestClockStep_AnEstimateIsAtMostTwiceTheLoss(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	knownbug.Expect(t, "votes were lost, and readers were told of")
+	for _, by := range []time.Duration{3, 16, 23, 30, 50} {
+		for _, cutAt := range []int{0, 1} {
+			if _, n, cast := cutAroundAStep(t, by*time.Second, cutAt); n.missed > 2*n.lacks(cast) {
+				t.Fatalf("%d votes were lost, and readers were told of %d", n.lacks(cast), n.missed)
+			}
+		}
+	}
+}
+
+// cutAroundAStep sets all clocks back, and cuts a node off in the first or second pass through that time.
+func cutAroundAStep(t *testing.T, by time.Duration, cutAt int) (*world, *node, []string) {
+	w := newWorld(t, 4, 0)
+	n, voters := w.nodes[0], w.nodes[1:]
+	cast := w.vote(voters, 10, time.Minute)
+	for pass := range 2 {
+		if pass == cutAt {
+			w.part(w.nodes[:1])
+		}
+		cast = append(cast, w.vote(voters, 10, retention+Window)...)
+		w.part(nil)
+		cast = append(cast, w.vote(voters, 10, 5*time.Second)...)
+		w.run(time.Second)
+		if pass == 0 {
+			w.setClocksBack(by)
+		}
+	}
+	w.run(by + 2*countingTime)
+	return w, n, cast
 }

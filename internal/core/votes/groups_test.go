@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -392,5 +393,23 @@ func TestAStarvedVoterCountsOnlyTheVotesThatNoWitnessHas(t *testing.T) {
 		if given := voter.givenUp() - before; witnessed && given > 0 || !witnessed && given < len(cast)/4 || voter.Owed() > 0 {
 			t.Errorf("witnessed is %v, and it counted %d of %d votes and owes %d", witnessed, given, len(cast), voter.Owed())
 		}
+	}
+}
+
+func TestGroups_HoldersThatDenyALossCannotHideIt(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	knownbug.Expect(t, "is told nothing")
+	w, narrow, holders := narrowWorld(t)
+	voter, reader := narrow[0], narrow[1]
+	for _, n := range holders {
+		n.filter = denyLosses
+	}
+	w.part([]*node{voter})
+	cast := w.voteInGroups(time.Second, voter)
+	w.run(2 * retention)
+	w.part(nil)
+	if w.run(2 * tellingTime); reader.lacks(cast[1]) > 0 && len(reader.toldOf(1).reports) == 0 {
+		t.Errorf("a reader lacks %d votes, and is told nothing", reader.lacks(cast[1]))
 	}
 }

@@ -433,3 +433,16 @@ func TestTheLostVotesOfAVoterThatNobodyPollsAreCounted(t *testing.T) {
 	w.run(countingTime)
 	n.expectCounted(cast, "drop_vote_never_came")
 }
+
+func TestAbsence_OfHalfAMinuteLosesNoVote(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "were not delivered")
+	w := newWorld(t, 4, 0)
+	n := w.nodes[0]
+	n.Paused = true
+	cast := w.vote(w.nodes[1:], 20, 30*time.Second)
+	n.Paused = false
+	n.do(func() {})
+	w.run(countingTime)
+	w.expect(w.nodes, cast, 1)
+}

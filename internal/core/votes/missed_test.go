@@ -268,3 +268,11 @@ func TestANodeThatStartsCutOffCountsWhatItLacksOfItsFirstWindow(t *testing.T) {
 		startCutOff(t, cut*time.Second)
 	}
 }
+
+func TestSentry_WhoseJudgeIsLongAwayLosesNoVote(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "were not delivered")
+	w, taken := failOnlySentrysJudge(t, retention+Window)
+	w.run(tellingTime)
+	w.expect(w.nodes[2:], taken, 1)
+}

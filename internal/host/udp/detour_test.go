@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -127,6 +128,21 @@ func TestAnUnansweredDetourEndsSoon(t *testing.T) {
 		time.Sleep(2 * detourTrial)
 		if synctest.Wait(); !r.opened[0].closed {
 			t.Error("its port is still open")
+		}
+	})
+}
+
+func TestDetour_LastsWhileTheOwnFlowIsStale(t *testing.T) {
+	knownbug.Expect(t, "the peer is lost")
+	withDetourRig(t, func(t *testing.T, r *detourRig) {
+		if !r.answered(true) {
+			t.Fatal("a new port was not answered")
+		}
+		for minute := 1; minute <= 6; minute++ {
+			if time.Sleep(time.Minute); !r.answered(false) {
+				t.Errorf("after %d minutes the peer is lost", minute)
+				return
+			}
 		}
 	})
 }

@@ -120,3 +120,19 @@ func TestTheMeanHoldsThoughTheOnlyOtherRelayCorruptsTheBlock(t *testing.T) {
 	p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Corrupt, At: 5 * time.Second, For: 5 * time.Second, Nodes: relay})
 	keeps(t, run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}), 4)
 }
+
+func TestOutage_ANodeOnDSLIsInTimeAfterTwoMinutes(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	knownbug.Expect(t, "it was ready after")
+	const back = 121 * time.Second
+	s := reference(8, back+20*time.Second)
+	s.Votes.Rate, s.Churn.PerHour = 0, 0
+	p := must(plan.New(s))
+	node := addJoiner(p, "dsl", 0)
+	p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: time.Second, For: back - time.Second, Nodes: []int{node}})
+	changes := run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}).Record.Nodes[node].Readiness
+	if last := changes[len(changes)-1]; last.Ready && last.At > back+10*time.Second {
+		t.Errorf("it was ready after %v", last.At-back)
+	}
+}

@@ -234,3 +234,24 @@ func TestANewNodeInAMinorityDoesNotGetReadyByARestart(t *testing.T) {
 	}
 	readyOnlyAfter(t, p, side[0], heal)
 }
+
+func TestMajority_AStartOnTheLargerSideOfANearTieIsReady(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	knownbug.Expect(t, "on the larger side, and unready")
+	const cut, end = 2 * time.Second, 45 * time.Second
+	p := quietPlan(200, end)
+	all := bystanders(p)
+	small := anyOf(98, rand.NewPCG(1, 1))(all)
+	p.Faults = []plan.Fault{{Kind: scenario.Partition, At: cut, For: end - cut, Nodes: small}}
+	restarted := all[len(small):][:4]
+	for i, node := range restarted {
+		p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: time.Duration(20+2*i) * time.Second, For: time.Second / 10, Nodes: []int{node}})
+	}
+	records := run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}).Record.Nodes
+	for _, node := range restarted {
+		if !slices.ContainsFunc(records[node].Readiness, func(r record.Readiness) bool { return r.Ready && r.At > cut && r.At < end }) {
+			t.Errorf("node %d is on the larger side, and unready until the heal: %v", node, records[node].Readiness)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/longtest"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -15,6 +16,10 @@ import (
 
 // withOneOddLink runs twelve nodes on fast links, of which one has no UDP, so that all may use TCP, and one is changed.
 func withOneOddLink(t *testing.T, produces bool, change func(*scenario.Link)) *faults.Outcome {
+	return run(t, &faults.Trial{Plan: must(plan.New(oneOddLink(produces, change)))})
+}
+
+func oneOddLink(produces bool, change func(*scenario.Link)) *scenario.Scenario {
 	s := scenario.Builtin()
 	s.Nodes, s.Events, s.Votes.Rate, s.Churn.PerHour = 12, nil, 0, 0
 	s.Warmup.Duration, s.Duration.Duration, s.Drain.Duration = time.Minute, 30*time.Second, 10*time.Second
@@ -27,7 +32,7 @@ func withOneOddLink(t *testing.T, produces bool, change func(*scenario.Link)) *f
 	if s.Blocks.Producers, s.Blocks.ProducerLink = 1, (scenario.Names{"open"}); produces {
 		s.Blocks.ProducerLink = scenario.Names{"odd"}
 	}
-	return run(t, &faults.Trial{Plan: must(plan.New(s))})
+	return s
 }
 
 // The limits hold once the minute of the warm-up is over.
@@ -68,5 +73,36 @@ func TestANodeOnTCPThatCannotKeepUpSaysSoInTime(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestPoliced_ANodeIsInTimeBeforeItStaysOnTCP(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	knownbug.Expect(t, "a block took")
+	s := oneOddLink(false, func(l *scenario.Link) { l.Down = scenario.Limits{PolicerPPS: 70, PolicerBurst: 30} })
+	s.Warmup.Duration = 3 * time.Second
+	if o := run(t, &faults.Trial{Plan: must(plan.New(s))}); o.Latency.P99 > 10 {
+		t.Errorf("a block took %v s", o.Latency.P99)
+	}
+}
+
+func TestSmallDatagrams_ANodeKeepsTheTarget(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	knownbug.Expect(t, "the p95 is")
+	if o := withOneOddLink(t, false, func(l *scenario.Link) { l.MTU = 1000 }); o.Latency.P95 > 1.5 {
+		t.Errorf("the p95 is %v s, after %d moves to TCP", o.Latency.P95, o.Counters["moves_to_tcp"])
+	}
+}
+
+func TestFlowCaps_AProducerKeepsTheTarget(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	knownbug.Expect(t, "the p95 is")
+	s := must(scenario.Load("../../../scenarios/flow-caps.toml"))
+	s.Seed = 9401
+	if o := run(t, &faults.Trial{Plan: must(plan.New(s))}); o.Latency.P95 > 1.5 {
+		t.Errorf("the p95 is %v s", o.Latency.P95)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -145,6 +146,31 @@ func TestUploadsThatWaitForTheirKeysRateLeaveMemoryForAnotherKeysWideBlock(t *te
 		answerOn(t, begin(request(fmt.Sprintf("POST /v1/blocks?producer=%x", signer.Public()), string(nodetest.Random(larkcast.MaxBlockSize)))), http.StatusOK)
 		if took := time.Since(began); took > time.Second {
 			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestUpload_ToAWrongPathGetsItsRefusal(t *testing.T) {
+	knownbug.Expect(t, "the client cannot send")
+	nodetest.Virtual(t, func(t *testing.T) {
+		_, begin := limited(t)
+		c := begin("")
+		if _, err := io.WriteString(c, request("POST /v1/blokcs", strings.Repeat("x", 8<<20))); err != nil {
+			t.Fatalf("the client cannot send its request: %v", err)
+		}
+		answerOn(t, c, http.StatusNotFound)
+	})
+}
+
+func TestUpload_InChunksIsToldTheNetworksLimit(t *testing.T) {
+	knownbug.Expect(t, "the answer is")
+	nodetest.Virtual(t, func(t *testing.T) {
+		network := nodetest.New(t, 1)
+		network.Network.MaxBlockBytes = 1_000_000
+		network.Write()
+		c := serve(t, network.StartAll()[0])(inChunks("", larkcast.MaxBlockSize+1))
+		if answer := string(answerOn(t, c, http.StatusRequestEntityTooLarge)); !strings.Contains(answer, "1000000") {
+			t.Errorf("the answer is %s", answer)
 		}
 	})
 }

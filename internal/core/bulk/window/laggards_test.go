@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 )
 
 // The path carries 2,000 blocks a second, and is offered twice as many.
@@ -95,5 +96,14 @@ func TestNoWallClockMakesPausesTakeOverAThird(t *testing.T) {
 				t.Errorf("%s: with receipts %v late, the network carried %.2f of what it can", name, delay, carried)
 			}
 		}
+	}
+}
+
+func TestLaggards_ALiarSlowsNoOverloadedNetwork(t *testing.T) {
+	knownbug.Expect(t, "of what it can")
+	p := starvedPath(30 * time.Millisecond)
+	p.minority = func(_ int, saved env.Time) env.Time { return saved + 250*time.Millisecond }
+	if carried := 2 * p.offer(smallBlock, twice); carried < 0.9 {
+		t.Errorf("the network carried %.2f of what it can", carried)
 	}
 }

@@ -166,7 +166,7 @@ func TestFirstPublish_CostIgnoresBlocksThatPassedTheWindow(t *testing.T) {
 		runtime.ReadMemStats(&after)
 		return after.Mallocs - before.Mallocs
 	}
-	if with, without := cost(true), cost(false); without > 2*with {
+	if with, without := cost(true), cost(false); without > with+3000 {
 		t.Errorf("above 3,000 blocks a publish takes %d allocations with a record, and %d without", with, without)
 	}
 }

@@ -29,6 +29,9 @@ The same tester found two more faults of the first version. An upgrade forgot a 
 And each change of the voters made their answers too old to count (`frequent-changes-of-voters-keep-a-seal`). Now only a change of the retired keys does.
 `TestSealEndsByOneWitnessAgainstAnEarlierSeal`, `TestSealOutlastsAnEarlierReturn` and `TestSealEndsThoughTheVotersKeepChanging` failed with that version. Of the upgrade, `TestDeparturesByNameGoToTheirWholeKeys` checks only the stored mark.
 
+Nobody states the count of a key while it is a producer. So trusted nodes that get new disks in that time begin again at zero, and an older node never saw a count above its own (`trusted-nodes-replaced-while-listed-lose-the-count`, found by another tester).
+A seal now keeps the count that most stated with it, and ends if most state a higher one. `TestSealEndsThoughTrustedNodesHaveLostTheCount` failed before.
+
 One inference stays. A seal that most trusted nodes were never heard to state has no witnesses, as when one operator gave it by mistake. It [ends as before](bugs/old-list-seals-a-returned-key.md), if they hold a later block.
 
 ## Cost
@@ -42,3 +45,5 @@ If no listed node knows of the return, the seal stays (`TestAnOldListWithOtherTr
 New trusted nodes hold the same block and give the same answers in both, and the sealed node has the same disk.
 
 Likewise one witness among ignorant nodes may be a liar (`TestSealOutlastsALiarAmongNewTrustedNodes`). The honest run is far likelier, and loses confirmed blocks, so the node believes it. That needs the seal's entries to be gone, which the manual advises against.
+
+For the same reason an honest node's earlier return can look later than a seal whose trusted nodes never saw it (`TestSealOutlastsAReturnThatNewTrustedNodesNeverSaw`). Left to try: state the counts of producers too, in a form that `dfdd41a6` does not take for a departure.

@@ -38,9 +38,12 @@ The first version hid gaps again, as a tester (a model) showed. A site that had 
 Now every contact can veto, a veto is stored and passed on, only a second round decides, and a sentry vouches only with its own result. `TestLostParent_ThatPeersHavePrunedIsAGap` has those three scenes, which failed before.
 And a peer that had found its copy damaged counted as one that never had it (`damaged-confirmed-parent-counts-as-unspread`). It now vetoes, unless it published the block (`TestLostParent_ThatPeersHaveFoundDamagedIsNotExcused`).
 
+A second tester hid the gap beside peers on `dfdd41a6` (`release-peers-cannot-veto-an-unspread-parent`), and by a crash before the veto was written (`site-restart-forgets-that-a-parent-had-spread`).
+The flag now says that a peer has pruned nothing, and a veto is written within 2 s, where it took up to 30. Both scenes are in that test, and failed before.
+
 To go by the time at which the child reached the node was not built. It mends only the reader that is up to date, and a node that returns also gets the child of a confirmed, expired block just then.
 
-**Cost.** Two Lists to each contact for such a parent, and up to 10 s before its gap. An answer to a List has two more flags, and the journal a list of up to 256 blocks. `dfdd41a6` ignores both. It does not say that it has pruned a number, so among such peers a late replacement can hide a gap, as it does on them.
+**Cost.** Two Lists to each contact for such a parent, and up to 10 s before its gap. An answer to a List has two more flags, and the journal a list of up to 256 blocks. `dfdd41a6` ignores both. It does not say whether it has pruned a number, so each such contact counts as a veto, and the needless gap stays until the upgrade has ended.
 
 **Test.** `TestLostParent_ThatNeverLeftItsProducerIsNoGap` failed before. It replaces a marked test of the stream alone, whose input was that of a case which demands the gap. `TestLostParent_ThatPeersHavePrunedIsAGap` fails without the veto of one peer, and `TestLostParent_ThatComesLateIsNoLongerExcused` holds the record's end.
 

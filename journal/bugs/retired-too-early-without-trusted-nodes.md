@@ -16,3 +16,6 @@
 ## What is left
 
 Blocks that only a minority holds stay out (`TestRetiredTooEarlyBesideAMinority`). In that test and in the one of the other side, four nodes of nine hold one block above the end and have removed the key. One block is confirmed and the other forged, and no header says when it was signed.
+
+A tester (a model) found that a node which returns after all later blocks have expired gives no gap (`expired-blocks-beyond-a-retired-end-give-no-gap`, `TestRetiredTooEarlyGivesAGapForExpiredBlocks`), as on `dfdd41a6`.
+Only held blocks count beyond an end. To count pruned ones was not tried: `TestNoGapGoesBeyondARetiredEnd` demands the opposite of a new node, so that rule has to be decided first.

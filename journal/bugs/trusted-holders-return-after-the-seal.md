@@ -18,3 +18,8 @@ No rule does both. Let the key's owner sign that block in place of the thief: th
 Losing nothing confirmed comes first, and a seal in the lists still stops the thief.
 
 Without trusted nodes, or if one of the two has lost its disk, the block still looks like a thief's.
+
+## What is left
+
+A tester (a model) found that only equal ends count (`two-holders-of-unequal-ends-spread-nothing`, `TestTrustedHolders_OfUnequalEndsSpreadWhatBothHold`). If one of the two has a further block, no end has two holders. `dfdd41a6` is the same.
+Left to try: count the holder of a higher end for a lower one, once headers show that it descends from that.

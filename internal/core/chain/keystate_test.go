@@ -360,6 +360,28 @@ func TestRetiredTooEarlyBesideAMinority(t *testing.T) {
 	}
 }
 
+func TestRetiredTooEarlyGivesAGapForExpiredBlocks(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "no gap")
+	w := newWorld(t, 5, 1)
+	end, away := w.history(1, 5, 100)[4], w.nodes[4]
+	f := stream.Follow(away.Store, nil)
+	events(f)
+	w.stopWhile([]*node{away}, func() {
+		w.nodes[0].publishMany(5, 100)
+		w.setNetwork(w.nodes[:4], retiringAt(end))
+		w.run(untilPruned)
+	})
+	f, told := stream.Follow(away.Store, f.Cursor()), false
+	for range 60 {
+		w.run(time.Second)
+		told = told || slices.ContainsFunc(events(f), isGap)
+	}
+	if !told {
+		t.Error("the reader gets no gap")
+	}
+}
+
 func TestRetiredKeyIsNotExtendedByHalfOfTheContacts(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 9, 1)

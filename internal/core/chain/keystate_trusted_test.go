@@ -224,8 +224,13 @@ func TestSealOutlastsOneLostDiskAndOneAbsence(t *testing.T) {
 // missReturn has node 1 down while a sealed key returns, signs the block that it gives back, and leaves. Nodes 2 to 4 are trusted.
 func missReturn(t *testing.T, alsoDown ...int) (*world, *block.Header) {
 	w := newWorld(t, 8, 1)
-	end, producers := w.history(1, 3, 100)[2], w.network.Producers
+	w.history(1, 3, 100)
 	trusting(2, 3, 4)(w)
+	return w, w.missReturn(alsoDown...)
+}
+
+func (w *world) missReturn(alsoDown ...int) *block.Header {
+	end, producers := w.nodes[0].Store.Latest(w.nodes[0].key), w.network.Producers
 	w.setNetwork(w.nodes, sealingAt(end))
 	w.run(20 * time.Second)
 	for _, i := range append(alsoDown, 1) {
@@ -238,7 +243,55 @@ func missReturn(t *testing.T, alsoDown ...int) (*world, *block.Header) {
 	w.run(5 * time.Second)
 	w.setNetwork(running, removing)
 	w.run(10 * time.Second)
-	return w, missed
+	return missed
+}
+
+// returnedOnce has a key sealed and listed again, with some trusted nodes.
+func returnedOnce(t *testing.T, trusted ...int) (*world, *block.Header) {
+	w := newWorld(t, 8, 1)
+	end := w.history(1, 3, 100)[2]
+	trusting(trusted...)(w)
+	listed := *w.network
+	w.setNetwork(w.nodes, sealingAt(end))
+	w.run(20 * time.Second)
+	w.setNetwork(w.nodes, func(n *network.Network) { *n = listed })
+	w.run(20 * time.Second)
+	return w, end
+}
+
+func TestSealEndsThoughTrustedNodesHaveLostTheCount(t *testing.T) {
+	t.Parallel()
+	w, _ := returnedOnce(t, 2, 3, 4)
+	for _, n := range w.nodes[2:5] {
+		n.restart(memfs.New())
+		w.ready(n)
+	}
+	missed := w.missReturn()
+	w.nodes[1].restart(nil)
+	w.until(20*time.Second, "the node has the later block", func() bool { return w.nodes[1].holds(missed) })
+}
+
+func TestSealOutlastsAReturnThatNewTrustedNodesNeverSaw(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the thief's block")
+	w, end := returnedOnce(t, 4)
+	for _, n := range w.nodes[1:4] {
+		n.restart(memfs.New())
+		w.ready(n)
+	}
+	trusting(2, 3, 4)(w)
+	listed := *w.network
+	w.isolate(4, 5, 6, 7)
+	forged := w.extend(end, 1, w.nodes[4:])[0]
+	w.setNetwork(w.nodes[:4], sealingAt(end))
+	w.run(20 * time.Second)
+	w.setNetwork(w.nodes, func(n *network.Network) { *n = listed; removing(n) })
+	w.nodes[3].restart(memfs.New())
+	w.isolate()
+	w.redial()
+	if w.run(time.Minute); w.nodes[1].holds(forged) {
+		t.Error("a sealed node has taken the thief's block")
+	}
 }
 
 func TestSealEndsThoughTrustedNodesChange(t *testing.T) {

@@ -36,6 +36,25 @@ func TestTrustedHolders_SpreadAConfirmedBlockAfterTheSeal(t *testing.T) {
 	}
 }
 
+func TestTrustedHolders_OfUnequalEndsSpreadWhatBothHold(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "lacks the confirmed block")
+	w, first := withFiveTrusted(t)
+	w.isolate(0, 1, 2, 3)
+	confirmed := w.nodes[0].publish(100)
+	w.isolate(0, 1)
+	w.nodes[2].kill()
+	w.nodes[3].kill()
+	w.extend(confirmed, 1, w.nodes[:2])
+	w.setNetwork(slices.Concat(w.nodes[:2], w.nodes[4:]), retiringAt(first))
+	w.isolate()
+	w.redial()
+	w.nodes[2].restart(nil)
+	if w.run(time.Minute); !w.nodes[11].holds(confirmed) {
+		t.Error("a node lacks the confirmed block")
+	}
+}
+
 // forgeAmong has some nodes take a thief's block long after the others have removed its key, and then gives them the same lists.
 func forgeAmong(t *testing.T, unaware int, removal func(ends ...*block.Header) func(*network.Network)) {
 	t.Parallel()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 	"github.com/larkcast/larkcast/internal/storage/vfs"
@@ -119,6 +120,26 @@ func TestLostParent_ThatPeersHavePrunedIsAGap(t *testing.T) {
 				n.restart(nil)
 			}
 			o.run(time.Minute)
+		},
+		"by one that has gone at once": func(o *orphaned) {
+			o.prunedApart(4)
+			o.run(8 * time.Second)
+			for _, n := range o.nodes[1:] {
+				n.kill()
+			}
+			for _, n := range o.nodes[2:] {
+				n.restart(nil)
+			}
+			o.run(time.Minute)
+		},
+		"by one of the last release": func(o *orphaned) {
+			o.nodes[1].alter = func(m wire.Message) wire.Message {
+				if h, ok := m.(*wire.Headers); ok {
+					return &wire.Headers{Producer: h.Producer, Nonce: h.Nonce, End: h.End, Unsure: h.Unsure, Entries: h.Entries, Expired: h.Expired}
+				}
+				return m
+			}
+			o.prunedApart(4)
 		},
 		"by no trusted node": func(o *orphaned) {
 			o.trust(o.nodes[3:5]...)

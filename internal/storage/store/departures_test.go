@@ -118,7 +118,7 @@ func TestAKeysReturnsFromAgreedSealsAreCounted(t *testing.T) {
 		for _, lists := range []network.Network{{Retired: []network.Retired{{Key: st.Alice, Sealed: true}}}, {Producers: alice}, {Former: alice}} {
 			s := openAt(t, disk, 0)
 			if s.NoteLists(&lists, func(ident.Key) bool { return false }, 0); agreed {
-				s.NoteSealAgreed(st.Alice)
+				s.NoteSealAgreed(st.Alice, 0)
 			}
 			st.Must(t, s.SyncDepartures(0))
 			disk = disk.AfterPowerLoss(rand.New(rand.NewPCG(1, 0)))

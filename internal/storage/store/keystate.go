@@ -40,6 +40,8 @@ type KeyState struct {
 	Trusted NodeTags
 	// Returns is how many Agreed seals the key has come back from, here or by the word of trusted nodes.
 	Returns uint8
+	// StatedReturns is the count that most trusted nodes gave with an Agreed seal. It is lower if they have missed a return.
+	StatedReturns uint8
 	// Inherited says that the key left under an earlier release, which counted none, and has not been sealed since.
 	Inherited bool
 }
@@ -72,12 +74,13 @@ type term struct {
 	// Left is when the node learned of the departure, on the store's clock.
 	Left time.Duration `json:"left_ns"`
 	// SealAt is on the store's clock less the pauses. It is zero only for a key that has not left.
-	SealAt    time.Duration `json:"seal_at_ns"`
-	Sealed    bool          `json:"sealed,omitempty"`
-	Revocable bool          `json:"revocable,omitempty"`
-	Agreed    bool          `json:"agreed,omitempty"`
-	Trusted   NodeTags      `json:"trusted,omitempty"`
-	Inherited bool          `json:"inherited,omitempty"`
+	SealAt        time.Duration `json:"seal_at_ns"`
+	Sealed        bool          `json:"sealed,omitempty"`
+	Revocable     bool          `json:"revocable,omitempty"`
+	Agreed        bool          `json:"agreed,omitempty"`
+	Trusted       NodeTags      `json:"trusted,omitempty"`
+	Inherited     bool          `json:"inherited,omitempty"`
+	StatedReturns uint8         `json:"stated_returns,omitempty"`
 }
 
 func (t term) sealedForGood() bool { return t.Sealed && !t.Revocable }
@@ -142,6 +145,7 @@ func (s *Store) EachKeyState(each func(ident.Key, KeyState)) {
 
 func (s *Store) stateOf(d *departure) KeyState {
 	state := KeyState{Phase: KeyOpen, SealAt: d.SealAt + s.index.departures.paused - s.epoch, Ends: d.ends, Revocable: d.Revocable, Agreed: d.Agreed, Trusted: d.Trusted, Inherited: d.Inherited}
+	state.StatedReturns = d.StatedReturns
 	if d.Sealed {
 		state.Phase = KeySealed
 	}
@@ -180,12 +184,12 @@ func (s *Store) SealBy(key ident.Key, by env.Time) {
 	}
 }
 
-// NoteSealAgreed notes that most trusted nodes state a key's seal, if it has one that is not revocable.
-func (s *Store) NoteSealAgreed(key ident.Key) {
+// NoteSealAgreed notes that most trusted nodes state a key's seal, and a count of its returns, if it has one that is not revocable.
+func (s *Store) NoteSealAgreed(key ident.Key, returns uint8) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if state := s.index.reviewed(key); state.sealedForGood() && !state.Agreed {
-		state.Agreed = true
+	if state := s.index.reviewed(key); state.sealedForGood() && (!state.Agreed || returns > state.StatedReturns) {
+		state.Agreed, state.StatedReturns = true, returns
 		s.index.setDeparture(key, state)
 	}
 }
@@ -203,7 +207,7 @@ func (s *Store) LiftSeal(key ident.Key) {
 	s.update(func() {
 		s.index.reviewAll() // or a later review would seal it again
 		if state, left := s.index.departures.find(key); left {
-			state.Sealed, state.Agreed, state.Trusted, state.ends = false, false, "", nil
+			state.Sealed, state.Agreed, state.StatedReturns, state.Trusted, state.ends = false, false, 0, "", nil
 			s.index.setDeparture(key, state)
 		}
 	})

@@ -31,17 +31,23 @@ func (ag *Agreement) countReturn(key ident.Key) (lifted bool) {
 	} else if !ag.disputed[key] {
 		ag.disputed[key], ag.disputedSince = true, ag.node.Now()
 	}
-	var counts []uint8
-	for _, v := range ag.views {
-		// A seal that the node keeps must not take the count of a later return.
-		if e := v.states[key]; v.whole && e != nil && (e.state.Sealed || !sealed || lifted) {
-			counts = append(counts, e.state.Returns)
-		}
-	}
-	if count, _ := quorum.Median(counts, len(ag.views)); count > state.Returns {
+	// A seal that the node keeps must not take the count of a later return.
+	if count := ag.statedReturns(key, sealed && !lifted); count > state.Returns {
 		ag.node.Store.RaiseReturns(key, count)
 	}
 	return lifted
+}
+
+// statedReturns returns the count of a key's returns that most trusted nodes state, or most state with a seal.
+func (ag *Agreement) statedReturns(key ident.Key, withSeal bool) uint8 {
+	var counts []uint8
+	for _, v := range ag.views {
+		if e := v.states[key]; v.whole && e != nil && (e.state.Sealed || !withSeal) {
+			counts = append(counts, e.state.Returns)
+		}
+	}
+	count, _ := quorum.Median(counts, len(ag.views))
+	return count
 }
 
 // awaitsOnDispute reports whether a trusted node has yet to answer since a seal became disputed. No sum would show that it is back.
@@ -71,6 +77,11 @@ func (ag *Agreement) witnessesPrevail(key ident.Key, state store.KeyState) bool 
 	var before, latest uint8
 	if state.Agreed { // any other may stem from an old list
 		before = state.Returns
+	}
+	// Nobody states the count of a producer, so most may have begun again below the node's.
+	sinceStated := func(_ *view, s *wire.KeyState) bool { return !s.Sealed && s.Returns > state.StatedReturns }
+	if ag.countWords(key, sinceStated) >= ag.node.Trust.Majority() {
+		return true
 	}
 	witnesses := 0
 	for _, v := range ag.views {

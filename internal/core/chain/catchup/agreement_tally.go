@@ -174,7 +174,7 @@ func (ag *Agreement) count() {
 	for key := range keys {
 		ag.followSealTimes(key, heard)
 		if ag.agreesOnSeal(key) && !ag.OnlyQuoted(key) {
-			ag.node.Store.NoteSealAgreed(key)
+			ag.node.Store.NoteSealAgreed(key, ag.statedReturns(key, true))
 		}
 	}
 }

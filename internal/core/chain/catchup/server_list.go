@@ -49,16 +49,26 @@ func (sr *Server) AnswerList(from *peer.Peer, m *wire.List) {
 			part.Expired = sr.expired(m)
 		}
 		if l := sr.logs.Find(m.Producer); l != nil && part.End {
-			if part.Unsure = sr.wants.Promises(l, m); len(m.Spans) > 0 {
-				part.Pruned, part.Unspread = sr.node.Store.MissingParent(store.Position{Producer: l.Key, Seq: m.Spans[0].First})
-				part.Pruned = part.Pruned || m.Spans[0].First < l.Base
-			}
+			part.Unsure = sr.wants.Promises(l, m)
+		}
+		if part.End && len(m.Spans) == 1 && m.Spans[0].First == m.Spans[0].Last {
+			part.Complete, part.Unspread = sr.knowsAllOf(m.Producer, m.Spans[0].First)
 		}
 		messages, entries = append(messages, part), entries[n:]
 	}
 	if sr.node.Answer(from, messages[0]) && len(messages) > 1 {
 		sr.node.Uplink.Queue(uplink.Run{To: from, Class: wire.CatchUp, Rank: -1, Messages: messages[1:]})
 	}
+}
+
+// knowsAllOf returns the flags Complete and Unspread of the answer about one number.
+func (sr *Server) knowsAllOf(producer wire.Producer, seq uint64) (complete, unspread bool) {
+	l := sr.logs.Find(producer)
+	if l == nil {
+		return true, false
+	}
+	spread, unspread := sr.node.Store.MissingParent(store.Position{Producer: l.Key, Seq: seq})
+	return !spread && seq >= l.Base, unspread
 }
 
 // expired returns the block before a base that m asks for, if only the store's record of the base has its hash.

@@ -128,8 +128,9 @@ func (u *Unspread) ask(p *parentPoll, to *peer.Peer, isWitness bool) {
 			}
 			// A sentry has been away whenever this node has, so only the result of its own poll counts.
 			vouches := isWitness && listed && (m.Unspread || !u.node.Table.BehindSentries())
-			if (refutes || m.Pruned) && u.inQuestion(p.parent) {
+			if (refutes || !m.Complete) && u.inQuestion(p.parent) {
 				u.node.Store.NoteMissingParent(p.parent, true)
+				u.node.PruneSoon() // which writes the note: after a crash that peer may be gone
 			} else if vouches && round == p.asked {
 				p.lacking++
 			}

@@ -2,6 +2,7 @@ package cometbft
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -16,7 +17,7 @@ type chainClock struct {
 	last, prompt, timely reading             // by the last commit, by the one that came soonest, and by the last that came in time
 	decided              map[int64]time.Time // of the blocks that have been dated by timely
 	onArrival            map[int64]time.Time // the date that each block got when it came
-	// overdueSince is since when all commits have come late, though the node did not lag. It is zero if the last came in time.
+	// overdueSince is since when all commits have come late, though the node was in touch. It is zero if the last came in time.
 	overdueSince time.Time
 }
 
@@ -68,8 +69,9 @@ func withoutClamped(commit *types.Commit, blockTime time.Time) *types.Commit {
 // take sets the clock by the newest commit, and reports whether a node that was in touch would have had that sooner.
 // Either clock may say so, since it only decides what peers are asked to judge.
 //
-// The blocks of a cut come in a burst, or while the node lags. If commits keep coming late otherwise, the validators' clocks have gone back.
-func (c *chainClock) take(commit *types.Commit, lags bool) (late bool) {
+// The blocks of a cut come in a burst. If commits keep coming late for as long as the node has been level and in touch,
+// the validators' clocks have gone back. Only the newest commit of the chain begins such a run: another may have waited for the application.
+func (c *chainClock) take(commit *types.Commit, inTouch time.Duration, newest bool) (late bool) {
 	times := slices.SortedFunc(maps.Values(signingTimes(commit)), time.Time.Compare)
 	if len(times) == 0 {
 		return false
@@ -77,12 +79,13 @@ func (c *chainClock) take(commit *types.Commit, lags bool) (late bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.last = reading{commit, times[(len(times)-1)/2], time.Now()}
-	if lags {
+	if inTouch == 0 || c.last.came.Sub(c.overdueSince) > inTouch {
 		c.overdueSince = time.Time{}
-	} else if c.overdueSince.IsZero() {
+	}
+	if c.overdueSince.IsZero() && newest && inTouch > 0 {
 		c.overdueSince = c.last.came
 	}
-	if c.last.signed.After(c.prompt.now()) || !lags && c.last.came.Sub(c.overdueSince) >= statusPause {
+	if c.last.signed.After(c.prompt.now()) || !c.overdueSince.IsZero() && c.last.came.Sub(c.overdueSince) >= statusPause {
 		c.prompt = c.last
 	}
 	if c.prompt.now().Sub(c.last.signed) > statusPause {
@@ -92,13 +95,29 @@ func (c *chainClock) take(commit *types.Commit, lags bool) (late bool) {
 	return time.Since(c.last.signed) > statusPause
 }
 
+// inTouchFor returns how long all peers have been heard. It is zero if the chain is beyond the block after a height.
+func (n *Node) inTouchFor(height int64) time.Duration {
+	span := time.Duration(math.MaxInt64)
+	if n.lags() || n.chainHeight() > height+1 {
+		return 0
+	}
+	for _, peer := range n.comet.Switch().Peers().List() {
+		p := peer.(*streamPeer)
+		if p.silent() {
+			return 0
+		}
+		span = min(span, time.Since(*p.back.Load()))
+	}
+	return span
+}
+
 // takeCommit is take for the stored commit of a block that is about to be executed.
 func (n *Node) takeCommit(height int64) (late bool) {
 	commit := n.clockedCommit(height)
 	if commit != nil && !n.undated.awaitsDate() {
 		n.clock.noteDate(commit)
 	}
-	late = n.clock.take(commit, n.lags() || n.chainHeight() > height+1)
+	late = n.clock.take(commit, n.inTouchFor(height), n.chainHeight() <= height)
 	if err := n.heights.save(arrival{height, time.Now()}); err != nil {
 		n.log.Error("Cannot save the time of a commit", "err", err)
 	}
@@ -109,7 +128,7 @@ func (n *Node) takeCommit(height int64) (late bool) {
 // resume sets the clock by the commit that a start finds stored. The chain may have been idle since the node had that.
 // Without a record of its arrival, the wall clock tells how long.
 func (c *chainClock) resume(commit *types.Commit, recorded arrival) {
-	c.take(commit, false)
+	c.take(commit, 0, false)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.last.commit == nil {
@@ -145,11 +164,11 @@ func (r reading) date(commit *types.Commit) (_ time.Time, ok bool) {
 	return r.came.Add(-atLeast(ages[(len(ages)-1)/2])), true
 }
 
-// noteDate dates a new commit by the timely one before it, which must be no commit from before the start.
+// noteDate dates a new commit by the earlier one that came soonest, which must be no commit from before the start.
 func (c *chainClock) noteDate(commit *types.Commit) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	date, ok := c.timely.date(commit)
+	date, ok := c.prompt.date(commit)
 	if now := time.Now(); !ok || date.After(now) {
 		date = now
 	}
@@ -161,7 +180,7 @@ func (c *chainClock) noteDate(commit *types.Commit) {
 }
 
 // decidedBefore reports whether a block was precommitted before a time of the node's own, though the node may have been away then.
-// The timely commits before and after it must both say so: a step of the clocks misleads only one of them.
+// The commits before and after it must both say so: a step of the clocks misleads only one of them.
 func (c *chainClock) decidedBefore(height int64, then time.Time, commitOf func(int64) *types.Commit) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -28,13 +28,13 @@ func TestTheBlocksOfACutAreLateThoughTheWallClockIsBehind(t *testing.T) {
 		for height := range int64(20) {
 			if commit := commitNow(height, time.Minute); height >= 10 {
 				missed = append(missed, commit)
-			} else if c.take(commit, false) {
+			} else if c.take(commit, time.Hour, true) {
 				t.Errorf("block %d came in time", height)
 			}
 			time.Sleep(3 * time.Second)
 		}
 		for _, commit := range missed {
-			if !c.take(commit, false) {
+			if !c.take(commit, time.Hour, true) {
 				t.Errorf("block %d is not late", commit.Height)
 			}
 			left := commit.Signatures[0].Timestamp.Add(time.Second - time.Minute)
@@ -50,7 +50,7 @@ func TestCommitsDateAMissedBlockWhateverTheValidatorsClocksSay(t *testing.T) {
 		var c chainClock
 		decided, missed := time.Now(), commitNow(1, time.Hour, -time.Minute, 0, 0)
 		time.Sleep(time.Minute)
-		c.take(commitNow(60, time.Hour, -time.Minute, time.Hour), false) // the third has jumped
+		c.take(commitNow(60, time.Hour, -time.Minute, time.Hour), time.Hour, true) // the third has jumped
 		commitOf := func(int64) *types.Commit { return missed }
 		if c.decidedBefore(1, decided, commitOf) || !c.decidedBefore(1, decided.Add(10*time.Millisecond), commitOf) {
 			t.Errorf("the block is dated %v off", c.decided[1].Sub(decided))
@@ -91,11 +91,11 @@ func (c *chainClock) datesAsNew(commit *types.Commit) bool {
 func afterAStepBack(t *testing.T) (right []bool) {
 	synctest.Test(t, func(t *testing.T) {
 		var c chainClock
-		c.take(commitNow(1, 5*time.Second), false)
+		c.take(commitNow(1, 5*time.Second), time.Hour, true)
 		for height := range int64(20) {
 			time.Sleep(time.Second)
 			commit := commitNow(2+height, 0)
-			c.take(commit, false)
+			c.take(commit, time.Hour, true)
 			right = append(right, c.datesAsNew(commit))
 		}
 	})
@@ -118,10 +118,10 @@ func TestClock_AStepBackMisdatesNoBlockAtAll(t *testing.T) {
 func TestClock_ASlowCatchUpIsNoStepBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var c chainClock
-		c.take(commitNow(1, 0), false)
+		c.take(commitNow(1, 0), time.Hour, true)
 		time.Sleep(time.Minute)
 		for height := range int64(20) {
-			if time.Sleep(time.Second); !c.take(commitNow(2+height, time.Duration(2*height-60)*time.Second), true) || c.timely.commit.Height != 1 {
+			if time.Sleep(time.Second); !c.take(commitNow(2+height, time.Duration(2*height-60)*time.Second), 0, false) || c.timely.commit.Height != 1 {
 				t.Fatalf("block %d passes for timely", 2+height)
 			}
 		}
@@ -136,7 +136,7 @@ func TestClock_VotesAtTheBlocksTimeDateNothing(t *testing.T) {
 		for height := range int64(4) {
 			clamped := time.Until(blockTime) + time.Millisecond
 			commit := withoutClamped(commitNow(1+height, 10*time.Second, clamped, clamped, clamped), blockTime)
-			if c.take(commit, false); !c.datesAsNew(commit) {
+			if c.take(commit, time.Hour, true); !c.datesAsNew(commit) {
 				t.Errorf("block %d is dated %v early", commit.Height, time.Since(c.decided[commit.Height]))
 			}
 			blockTime = time.Now().Add(10 * time.Second)
@@ -148,16 +148,65 @@ func TestClock_VotesAtTheBlocksTimeDateNothing(t *testing.T) {
 func TestClock_AStepForwardMakesNoEarlierBlockOlder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var c chainClock
-		c.take(commitNow(1, 0), false)
+		c.take(commitNow(1, 0), time.Hour, true)
 		time.Sleep(time.Second)
 		decided, commit := time.Now(), commitNow(2, 0)
 		c.noteDate(commit)
-		c.take(commit, false)
+		c.take(commit, time.Hour, true)
 		time.Sleep(time.Second)
-		c.take(commitNow(3, 5*time.Second), false)
+		c.take(commitNow(3, 5*time.Second), time.Hour, true)
 		commitOf := func(int64) *types.Commit { return commit }
 		if c.decidedBefore(2, decided.Add(-10*time.Millisecond), commitOf) || !c.decidedBefore(2, decided.Add(10*time.Millisecond), commitOf) {
 			t.Errorf("the block is dated %v off", c.decided[2].Sub(decided))
+		}
+	})
+}
+
+// The chain is idle between two cuts, and each has one block.
+func TestClock_TwoCutsAreNoStepBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c chainClock
+		c.take(commitNow(1, 0), time.Hour, true)
+		for height := int64(2); height <= 3; height++ {
+			missed := commitNow(height, 0)
+			time.Sleep(6 * time.Second)
+			if !c.take(missed, time.Second, true) {
+				t.Errorf("block %d is not late", height)
+			}
+			if time.Sleep(time.Minute); c.timely.commit.Height != 1 {
+				t.Errorf("block %d passes for timely", height)
+			}
+		}
+	})
+}
+
+// The application takes 3 s for each of the last two blocks of a cut.
+func TestClock_ASlowApplicationIsNoStepBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c chainClock
+		c.take(commitNow(1, 0), time.Hour, true)
+		for i, missed := range []*types.Commit{commitNow(2, 0), commitNow(3, time.Second/2)} {
+			if time.Sleep(3 * time.Second); !c.take(missed, time.Hour, i == 1) || c.timely.commit.Height != 1 {
+				t.Errorf("block %d passes for timely", missed.Height)
+			}
+		}
+	})
+}
+
+// The commit before a cut had waited 1.9 s for the application, and still counts as timely.
+func TestClock_ACommitThatWaitedDatesNoLaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c chainClock
+		c.take(commitNow(1, 0), time.Hour, true)
+		time.Sleep(3 * time.Second)
+		c.take(commitNow(2, -1900*time.Millisecond), time.Hour, true)
+		decided, missed := time.Now(), commitNow(3, 0)
+		time.Sleep(6 * time.Second)
+		c.noteDate(missed)
+		c.take(missed, 0, false)
+		c.take(commitNow(4, 0), 0, true)
+		if !c.decidedBefore(3, decided.Add(10*time.Millisecond), func(int64) *types.Commit { return missed }) {
+			t.Errorf("the block is dated %v late", c.onArrival[3].Sub(decided))
 		}
 	})
 }

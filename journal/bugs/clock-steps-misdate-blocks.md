@@ -16,11 +16,13 @@ A peer's offer counts as a new submission if its block was decided before the of
 
 ## Fix
 
-- If commits keep coming late for 2 s while the node does not lag, they become the standard. The blocks of a cut come in a burst, or while it lags.
-- Each block also gets a date when it comes, by the timely commit before it, and never later than its arrival. Both dates must lie before the offer. A step misleads only one of them.
+- If commits keep coming late for 2 s while the node does not lag and hears all its peers, they become the standard. The blocks of a cut come in a burst.
+- Each block also gets a date when it comes, by the earlier commit that came soonest, and never later than its arrival. Both dates must lie before the offer. A step misleads only one of them.
 - Precommits at a millisecond after the block's time are left out.
 
 The first and third alone still repeated 19 of 232 under the step forward.
+The first version did not ask about the peers. Another tester, a model, then cut an idle chain's sentry off twice: the second late block passed for a step back, and 3 or 4 of 8 resends were dropped. The last two blocks of one cut could do the same under a slow application, so a run begins only at the chain's newest commit. `TestClock_TwoCutsAreNoStepBack` and `TestClock_ASlowApplicationIsNoStepBack` have those.
+With an application of 2.2 s a block, resends were still dropped. A log showed the cause: the last timely commit had waited 1.9 s, and so dated the missed block that much late. The date on arrival now goes by the soonest commit: `TestClock_ACommitThatWaitedDatesNoLaterOne`.
 
 ## Test
 

@@ -18,3 +18,6 @@ To pass over every unproven damaged block, as `dfdd41a6` did, would lose it with
 
 From a key's fifth fork on the gap can still come (`TestDamagedVersion_ThatAFullPositionHasHadIsNoGap`). Between two anchors only the missing headers say whether a held block is the reader's ancestor, or the start of a branch that it never saw.
 The node's disk looks the same in both runs, so the position would have to name every forked number that it has passed.
+
+Delivery schedule 228 meets it too, since a change to receipts moved its timing. A reader had block 7, which was then damaged on its producer before it spread, and the key forked nine times. Back at that node, the reader gets a gap for it.
+The earlier rule for full positions does not spare it either. The seed has left the sweep for a marked test, which fails once the gap has gone.

@@ -164,13 +164,15 @@ func (r reading) date(commit *types.Commit) (_ time.Time, ok bool) {
 	return r.came.Add(-atLeast(ages[(len(ages)-1)/2])), true
 }
 
-// noteDate dates a new commit by the earlier one that came soonest, which must be no commit from before the start.
+// noteDate dates a new commit by earlier ones, which must not be from before the start. Each came after it was signed, so the earliest date counts.
 func (c *chainClock) noteDate(commit *types.Commit) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	date, ok := c.prompt.date(commit)
-	if now := time.Now(); !ok || date.After(now) {
-		date = now
+	date := time.Now()
+	for _, earlier := range []reading{c.prompt, c.timely} {
+		if by, ok := earlier.date(commit); ok && by.Before(date) {
+			date = by
+		}
 	}
 	if c.onArrival == nil {
 		c.onArrival = map[int64]time.Time{}

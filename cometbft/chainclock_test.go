@@ -210,3 +210,19 @@ func TestClock_ACommitThatWaitedDatesNoLaterOne(t *testing.T) {
 		}
 	})
 }
+
+func TestClock_ASoonestCommitOfOtherValidatorsDatesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c chainClock
+		first := commitNow(1, time.Second)
+		first.Signatures[0].ValidatorAddress = []byte("left")
+		c.take(first, time.Hour, true)
+		time.Sleep(3 * time.Second)
+		c.take(commitNow(2, 0), time.Hour, true)
+		decided, missed := time.Now(), commitNow(3, 0)
+		time.Sleep(6 * time.Second)
+		if c.noteDate(missed); c.onArrival[3].Sub(decided) > 10*time.Millisecond {
+			t.Errorf("the block is dated %v late", c.onArrival[3].Sub(decided))
+		}
+	})
+}

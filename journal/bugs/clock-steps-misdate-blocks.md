@@ -23,6 +23,7 @@ A peer's offer counts as a new submission if its block was decided before the of
 The first and third alone still repeated 19 of 232 under the step forward.
 The first version did not ask about the peers. Another tester, a model, then cut an idle chain's sentry off twice: the second late block passed for a step back, and 3 or 4 of 8 resends were dropped. The last two blocks of one cut could do the same under a slow application, so a run begins only at the chain's newest commit. `TestClock_TwoCutsAreNoStepBack` and `TestClock_ASlowApplicationIsNoStepBack` have those.
 With an application of 2.2 s a block, resends were still dropped. A log showed the cause: the last timely commit had waited 1.9 s, and so dated the missed block that much late. The date on arrival now goes by the soonest commit: `TestClock_ACommitThatWaitedDatesNoLaterOne`.
+A third tester, a model, then replaced the validators. The soonest commit had no signer in common with the new ones, and 3 to 6 of 8 resends were dropped. The earlier of the two dates now counts: `TestClock_ASoonestCommitOfOtherValidatorsDatesNothing`.
 
 ## Test
 

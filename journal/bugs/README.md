@@ -429,6 +429,7 @@ The pages were sorted by their words, so one may stand under a neighbouring subj
 - [Trusted nodes that lagged drew more callers, and confirmed nothing](lag-draws-callers.md)
 - [New trusted nodes lifted a seal that the old ones had stated](new-trusted-nodes-lift-an-agreed-seal.md)
 - [An old list sealed a returned key for good](old-list-seals-a-returned-key.md)
+- [An old return lifted a seal that had been stated with a lower count](old-return-lifts-a-seal-with-a-low-count.md)
 - [A block that reused an expired number expired untold](reused-number-expires-untold.md)
 - [Idle keys pushed a removed producer out of the trusted nodes' list](idle-keys-push-out-a-removed-producer.md)
 - [A joiner took a thief's block while it paged the trusted nodes' list](joiner-saves-while-it-pages.md)

@@ -271,6 +271,26 @@ func TestSealEndsThoughTrustedNodesHaveLostTheCount(t *testing.T) {
 	w.until(20*time.Second, "the node has the later block", func() bool { return w.nodes[1].holds(missed) })
 }
 
+// One trusted node is away during the second seal, and another loses its disk before and after it.
+func TestSealOutlastsAnOldReturnThoughALowerCountWasStated(t *testing.T) {
+	t.Parallel()
+	w, end := returnedOnce(t, 2, 3, 4)
+	w.nodes[3].restart(memfs.New())
+	w.ready(w.nodes[3])
+	listed := *w.network
+	w.isolate(4, 5, 6, 7)
+	forged := w.extend(end, 1, w.nodes[4:])[0]
+	w.setNetwork(w.nodes[:4], sealingAt(end))
+	w.run(20 * time.Second)
+	w.setNetwork(w.nodes, func(n *network.Network) { *n = listed; removing(n) })
+	w.nodes[3].restart(memfs.New())
+	w.isolate()
+	w.redial()
+	if w.run(time.Minute); w.nodes[1].holds(forged) {
+		t.Error("a sealed node has taken the thief's block")
+	}
+}
+
 func TestSealOutlastsAReturnThatNewTrustedNodesNeverSaw(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "the thief's block")

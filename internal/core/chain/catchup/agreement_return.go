@@ -74,22 +74,27 @@ func (ag *Agreement) countWords(key ident.Key, match func(*view, *wire.KeyState)
 // witnessesPrevail reports whether more trusted nodes state a return after the node's seal than state a seal after that return.
 // Any other has no say: it may be new, or have lost its disk, or have been away.
 func (ag *Agreement) witnessesPrevail(key ident.Key, state store.KeyState) bool {
-	var before, latest uint8
+	var before uint8
 	if state.Agreed { // any other may stem from an old list
 		before = state.Returns
 	}
 	// Nobody states the count of a producer, so most may have begun again below the node's.
-	sinceStated := func(_ *view, s *wire.KeyState) bool { return !s.Sealed && s.Returns > state.StatedReturns }
-	if ag.countWords(key, sinceStated) >= ag.node.Trust.Majority() {
+	if witnesses, sealers := ag.returnsAbove(key, state.StatedReturns); witnesses >= ag.node.Trust.Majority() && sealers == 0 {
 		return true
 	}
-	witnesses := 0
+	witnesses, sealers := ag.returnsAbove(key, before)
+	return witnesses > sealers
+}
+
+// returnsAbove counts the trusted nodes that state a return above a count, and those that state a seal after the latest of these.
+func (ag *Agreement) returnsAbove(key ident.Key, count uint8) (witnesses, sealers int) {
+	var latest uint8
 	for _, v := range ag.views {
-		if s := ag.latestWord(v, key); s != nil && !s.Sealed && s.Returns > before {
+		if s := ag.latestWord(v, key); s != nil && !s.Sealed && s.Returns > count {
 			witnesses, latest = witnesses+1, max(latest, s.Returns)
 		}
 	}
-	return witnesses > ag.countWords(key, func(_ *view, s *wire.KeyState) bool { return s.Sealed && s.Returns >= latest })
+	return witnesses, ag.countWords(key, func(_ *view, s *wire.KeyState) bool { return s.Sealed && s.Returns >= latest })
 }
 
 // earlierReleaseDenies reports whether most trusted nodes were listed beside a seal and state none, and have run dfdd41a6 since the key left.

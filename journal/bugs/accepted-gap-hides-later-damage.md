@@ -22,3 +22,9 @@ The node also tries all its damaged blocks but one, so a further loss gives only
 **Cost.** If several blocks are damaged at once, or one is healed or pruned, a reader with over 15 such gaps meets the older ones again. A name can match by chance, about once in 100 million for each damaged block.
 
 **Test.** `TestDamagedVersion_EachOfManyIsAGap` was marked. It now demands exactly one gap for each of 38 losses, in three orders. `TestDamagedVersion_ManyGapsEndToo` has them come in batches.
+
+## Undone for full positions
+
+Without the rule for full positions, three of the 150 random trees of `TestRandomTreesOnOneOpenStream` failed: `many_branches/31` and `/32`, and `many_branches_in_any_order/120`.
+In two, an open stream had waited for a damaged block, all blocks were saved again, and a held version never came. That takes only a lost segment and many forks, so it is worse than the skip of a block that is damaged everywhere.
+The cause was not found. The rule is back, and the two tests above are marked. The sums remain, and help only until the list is full. Left to try: trace seed 31 without the rule.

@@ -36,3 +36,6 @@ Up to 65,536 dates, about 3 MB. A block that was missed in a cut during which th
 ## What is left
 
 Until the new standard stands, the late commits cannot be told from the last ones of a cut on a chain that has halted. `TestClock_AStepBackMisdatesNoBlockAtAll` is expected to fail.
+
+The third tester's script, with replaced validators on an idle chain, still dropped resends in 7 of 12 runs on a crowded machine. In a log of four such runs, the sentry had dated the missed blocks rightly in three, so there is another cause.
+In each the missed block counted as timely, at 1.3 to 2.2 s late. It is not traced, and has no test. The build before the date by the soonest commit passed three runs of three, and `dfdd41a6` drops such resends too.

@@ -1,3 +1,7 @@
+// The race detector shuffles the scheduler's queues, whose order this counts.
+
+//go:build !race
+
 package driver
 
 import (

@@ -21,10 +21,11 @@ func (t *tree) withoutNeedless(history History, blocks []Block) []Block {
 		return blocks
 	}
 	run, _ := t.forgoneRun(t.damaged(history))
+	full := len(t.had) == maxHad // it may have forgotten that it accepted a loss: see journal/bugs/accepted-gap-hides-later-damage.md
 	return slices.DeleteFunc(blocks, func(b Block) bool {
 		p := positionOf(b.Header)
 		took := b.Seq > t.rejected && slices.Contains(t.had, p.checksum()) // up to there it may have come as rejected
-		return b.Damaged && (took || b.Seq <= t.vague && t.lacked(b.Header) || slices.Contains(run, p))
+		return b.Damaged && (took || b.Seq <= t.vague && (full || t.lacked(b.Header)) || slices.Contains(run, p))
 	})
 }
 

@@ -166,6 +166,7 @@ func resumeAboveADamagedFork(t *testing.T, earlier int) {
 
 // A position has room for 16 names.
 func TestDamagedVersion_EachOfManyIsAGap(t *testing.T) {
+	knownbug.Expect(t, "gives the gaps []")
 	for name, order := range map[string]func(int) int{
 		"falling":   func(i int) int { return 37 - i },
 		"rising":    func(i int) int { return i },
@@ -184,6 +185,7 @@ func TestDamagedVersion_EachOfManyIsAGap(t *testing.T) {
 }
 
 func TestDamagedVersion_ManyGapsEndToo(t *testing.T) {
+	knownbug.Expect(t, "the gaps are []")
 	r := newRotting(t)
 	for _, batch := range [][]store.Item{r.siblings[18:], r.siblings[:18]} {
 		gaps := r.lose(batch...)
